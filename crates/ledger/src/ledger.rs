@@ -9,8 +9,8 @@ use std::{
 use slotledger_crypto::{Digest, LinkKeyEnvelope, NodeIndex, Scheme};
 
 use crate::{
-    Block, BlockError, BlockSalt, BookSearch, Catalog, Committee, CountConflict, Date, EncodedEntry, Execution,
-    Genesis, Header, Outcome, RULE_VERSION, apply_salt, hash_effects,
+    Block, BlockError, BlockSalt, Catalog, Committee, Date, EncodedEntry, Execution, Genesis, Header, Outcome,
+    RULE_VERSION, apply_salt, hash_effects,
     rules::{self, Executor},
     state::{DepotRecord, NextRegisterIndex, State},
 };
@@ -52,6 +52,11 @@ impl Ledger {
     /// Returns the ledger of the same chain with `header` and `state`.
     pub(crate) fn replace_state(&self, header: Header, state: State) -> Self {
         Self { block_hash: header.compute_block_hash(&self.chain_id), header, state, ..self.clone() }
+    }
+
+    /// Returns the ledger with `state`, which no block has led to.
+    pub(crate) fn replace_unhashed_state(&self, state: State) -> Self {
+        Self { state, shared_executions: None, ..self.clone() }
     }
 
     /// Makes all clones of this ledger share their recent executions, so that a block is executed once for all of
@@ -154,22 +159,6 @@ impl Ledger {
     /// commit first, so only a committed outcome is final.
     pub fn predict_outcome(&self, depot: NodeIndex, entry: &EncodedEntry) -> Outcome {
         self.create_executor().predict_outcome(depot, entry)
-    }
-
-    /// Checks that no count has already made the change that `entry` would make after `depot`'s `pending_entries`.
-    /// A node calls this before it admits an entry; the result of a block does not depend on it.
-    ///
-    /// `after_sequence` is that of the request. `read_history` must add the depot's committed entries to the search,
-    /// newest first.
-    pub fn check_later_counts<E: From<CountConflict>>(
-        &self,
-        depot: NodeIndex,
-        pending_entries: &[EncodedEntry],
-        entry: &EncodedEntry,
-        after_sequence: Option<u64>,
-        read_history: impl FnMut(&mut BookSearch) -> Result<(), E>,
-    ) -> Result<(), E> {
-        self.create_executor().check_later_counts(depot, pending_entries, entry, after_sequence, read_history)
     }
 
     fn validate_block(&self, block: &Block) -> Result<(), BlockError> {

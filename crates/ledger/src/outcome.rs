@@ -140,6 +140,14 @@ pub enum Rejection {
     CountedByReceiver { receiver: NodeIndex, sequence: u64 },
     CancelledWaybill { sender: NodeIndex, waybill: u64 },
     CountedAtDestination { depot: NodeIndex, sequence: u64 },
+    AnswerRequired(String),
+    SupersededCount { item: String, sequence: Option<u64> },
+    IrreversibleCount(u64),
+    LoadCounted { receiver: NodeIndex, sequence: u64 },
+    CutOffUnknown,
+    FutureDate { date: Date, ledger_date: Date },
+    EarlierPeriod { item: String, date: Date },
+    UnusableStock { available: Amount, cause: Box<Self> },
 }
 
 impl Rejection {
@@ -147,6 +155,7 @@ impl Rejection {
     pub fn code(&self) -> &'static str {
         match self {
             Self::WithRemainders { cause, .. } => cause.code(),
+            Self::UnusableStock { .. } => "insufficient_stock",
             _ => self.into(),
         }
     }

@@ -109,6 +109,41 @@ impl Rejection {
                 "the depot's usable lots of {} have changed since the handover; name the lot that was handed over",
                 name_item(item)
             ),
+            Self::AnswerRequired(item) => format!(
+                "a count of {} and another entry may describe the same goods, and their order was not known when this \
+                 one was accepted; enter it again to be asked",
+                name_item(item)
+            ),
+            Self::SupersededCount { item, sequence: Some(sequence) } => {
+                format!("count {sequence} of {} was taken after this one, and stands", name_item(item))
+            }
+            Self::SupersededCount { item, sequence: None } => {
+                format!(
+                    "officers moved the depot's stock of {} after this count was taken; count again",
+                    name_item(item)
+                )
+            }
+            Self::IrreversibleCount(sequence) => {
+                format!("later entries rest on count {sequence}, so it cannot be reversed; count again instead")
+            }
+            Self::LoadCounted { receiver, sequence } => format!(
+                "count {sequence} of {0} has put these goods in its stock, so only {0} can book their return",
+                name_depot(receiver)
+            ),
+            Self::CutOffUnknown => {
+                "this node does not have all of the depot's entries since the count was taken; count again".to_owned()
+            }
+            Self::FutureDate { date, ledger_date } => format!("{date} is after today's date, {ledger_date}"),
+            Self::EarlierPeriod { item, date } => {
+                format!("{date} is in an earlier ration period of {}; book the goods as a late issue", name_item(item))
+            }
+            Self::UnusableStock { available, cause } => {
+                format!(
+                    "insufficient stock: {} available, because {}",
+                    format_amount(available),
+                    cause.describe(catalog)
+                )
+            }
             Self::TransferConfirmed(waybill) => {
                 format!("transfer {waybill} has been confirmed in part; return its remainder instead")
             }

@@ -14,6 +14,8 @@ use crate::{
 pub const RULE_VERSION: u32 = 4;
 /// The rule version of release 0.1.0.
 pub const FIRST_RULE_VERSION: u32 = 1;
+/// The first rule version whose entries carry stated facts.
+pub const FACTS_RULE_VERSION: u32 = 4;
 
 const ANNOUNCEMENT_PREFIX: &[u8] = b"rules";
 /// An incomplete operation that has not grown for this long is abandoned, and an announcement may discard it.

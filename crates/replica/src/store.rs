@@ -1,7 +1,9 @@
 //! The interface to a node's disk. The node implements it with SQLite, and the simulator in memory.
 
+use std::ops::ControlFlow;
+
 use slotledger_core_api::{Commit, Ticket};
-use slotledger_ledger::{BookSearch, Card, Committee, CommitteeChange, EncodedEntry, ItemHistory, ItemIndex, Ledger};
+use slotledger_ledger::{Card, Committee, CommitteeChange, EncodedEntry, ItemHistory, ItemIndex, Ledger, PastEntry};
 
 use crate::records::{Gap, Submission, SubmissionState};
 
@@ -38,8 +40,12 @@ pub trait Store {
     fn may_have_changed_spellings(&self) -> Result<bool, Self::Error>;
     /// Adds the block after those of `history` to it. That block must be stored.
     fn add_next_block(&self, history: &mut ItemHistory) -> Result<(), Self::Error>;
-    /// Adds this depot's entries below `end_sequence` to `search`, as far as they are stored.
-    fn run_book_search(&self, search: &mut BookSearch, end_sequence: u64) -> Result<(), Self::Error>;
+    /// As [`slotledger_ledger::DepotHistory::visit_entries`], for this depot.
+    fn visit_entries(
+        &self,
+        end_sequence: u64,
+        visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
+    ) -> Result<bool, Self::Error>;
     /// Returns the last value of [`Transaction::set_last_sender`].
     fn is_last_sender(&self) -> Result<bool, Self::Error>;
     /// Returns the core's votes.

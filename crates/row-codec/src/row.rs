@@ -8,7 +8,7 @@ pub enum Kind {
     #[default]
     CardIssue,
     RegisterIssue,
-    /// Any entry of another kind, as bytes.
+    /// Any entry of another kind or with stated facts, as bytes.
     Raw,
     RecipientIssue,
     Transfer,
@@ -60,7 +60,9 @@ impl Row {
             reason: reason.map_or(0, |reason| reason as u64 + 1),
             ..Self::default()
         };
+        let create_raw_row = || Self { raw_bytes: body.to_vec(), ..create_row(Kind::Raw, 0, &[], None) };
         match entry.decode() {
+            _ if entry.has_facts() => create_raw_row(),
             Entry::Issue { beneficiary, lines } => match beneficiary {
                 Beneficiary::Household(card @ REGISTER_INDEX_BASE..) => {
                     create_row(Kind::RegisterIssue, card - REGISTER_INDEX_BASE, &lines, None)
@@ -77,7 +79,7 @@ impl Row {
                 Self { detail, ..create_row(Kind::Receive, 0, &[line], None) }
             }
             Entry::WriteOff { line, reason } => create_row(Kind::WriteOff, 0, &[line], reason),
-            _ => Self { raw_bytes: body.to_vec(), ..create_row(Kind::Raw, 0, &[], None) },
+            _ => create_raw_row(),
         }
     }
 

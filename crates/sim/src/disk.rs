@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use slotledger_core_api::{BlockStore, Checkpoint, Commit, RETAINED_CHECKPOINT_COUNT, Ticket};
 use slotledger_ledger::{
-    BookSearch, Card, CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, ItemHistory, ItemIndex,
-    Ledger,
+    Card, CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, ItemHistory, ItemIndex, Ledger,
+    PastEntry,
 };
 use slotledger_replica::{Gap, Store, Submission, SubmissionState, Transaction, WriteBatch};
 
@@ -153,9 +154,8 @@ impl Store for Disk {
         unreachable!("every simulated submission has a request hash")
     }
 
-    fn run_book_search(&self, search: &mut BookSearch, _: u64) -> Result<(), Infallible> {
-        search.stop_at_gap();
-        Ok(())
+    fn visit_entries(&self, _: u64, _: &mut dyn FnMut(PastEntry) -> ControlFlow<()>) -> Result<bool, Infallible> {
+        Ok(false)
     }
 
     fn is_last_sender(&self) -> Result<bool, Infallible> {

@@ -79,6 +79,19 @@ impl Describer<'_> {
                 format!("resume {}; {NEW_LINK_KEY}", Vec::from_iter(names).join(", "))
             }
             Operation::MoveStock { from, to } => self.describe_stock_move(*from, *to),
+            Operation::MoveStatedStock { from, to, is_counted, items } => {
+                let goods = if items.is_empty() {
+                    "these goods".to_owned()
+                } else {
+                    format!("only their {}", items.join(", "))
+                };
+                let verb = if *is_counted { "has already counted" } else { "has not counted" };
+                format!(
+                    "{}; {} {verb} {goods}",
+                    self.describe_stock_move(*from, *to),
+                    self.name_depots([*to].into_iter())
+                )
+            }
             Operation::UndoDepots { depots, since } => format!(
                 "undo the card replacements, and return the allowances, that {} booked on or after {since}",
                 self.name_depots(depots.iter().copied())

@@ -211,6 +211,18 @@ pub enum Operation {
     SetDepotLimits(DepotLimits),
     /// Changes only the fields that it names. It needs rule version 3.
     Update(Update),
+    /// An [`Operation::MoveStock`] that states whether the destination has counted the goods. It needs rule version 4.
+    MoveStatedStock {
+        /// The suspended or removed depot.
+        from: NodeIndex,
+        /// The active depot.
+        to: NodeIndex,
+        /// Whether the last counts at `to` include the moved goods.
+        is_counted: bool,
+        /// The codes of the counted items, unless all are counted.
+        #[serde(default)]
+        items: Vec<String>,
+    },
 }
 
 impl Operation {
@@ -244,6 +256,7 @@ impl Operation {
             Self::SuspendDepots { .. }
             | Self::ResumeDepots { .. }
             | Self::MoveStock { .. }
+            | Self::MoveStatedStock { .. }
             | Self::UndoDepots { .. }
             | Self::RestoreCard { .. }
             | Self::ClearHomeDepot { .. }

@@ -3,6 +3,7 @@
 mod bits;
 mod codec;
 mod encoded;
+mod facts;
 mod lot_code;
 mod occurred_on;
 mod submitter;
@@ -14,6 +15,7 @@ use slotledger_crypto::NodeIndex;
 pub(crate) use self::{
     bits::{FieldReader, FieldWriter},
     codec::SHORT_CARD_BITS,
+    facts::{Answers, CountFacts, CutOff, Facts, MAX_COUNTED_RANGES},
     submitter::{MAX_SUBMITTER_BYTES, Submitter},
     validation::is_valid_text,
 };
@@ -279,6 +281,38 @@ impl Entry {
             _ if self.ignores_later_counts() => 3,
             _ if self.is_released() => 1,
             _ => 2,
+        }
+    }
+
+    /// Returns whether the entry can change its depot's stock. Only such an entry takes [`Facts`].
+    pub(crate) fn moves_stock(&self) -> bool {
+        matches!(self, Self::Reverse { .. } | Self::Return { .. } | Self::ConfirmLines { .. })
+            || !self.get_lines().is_empty()
+    }
+
+    /// Returns the goods that the entry names.
+    pub fn get_lines(&self) -> &[Line] {
+        match self {
+            Self::Receive { line, .. }
+            | Self::Transfer { line, .. }
+            | Self::Confirm { line, .. }
+            | Self::WriteOff { line, .. }
+            | Self::Count { line, .. } => std::slice::from_ref(line),
+            Self::Issue { lines, .. }
+            | Self::LateIssue { lines, .. }
+            | Self::Convoy { lines, .. }
+            | Self::ConfirmLines { lines, .. } => lines,
+            Self::Reverse { .. }
+            | Self::Return { .. }
+            | Self::ReplaceCard { .. }
+            | Self::Flag(_)
+            | Self::CorrectExpiry { .. }
+            | Self::Admin(_)
+            | Self::Calendar { .. }
+            | Self::DateAbstention
+            | Self::ElapsedDay { .. }
+            | Self::CorrectedCalendar { .. }
+            | Self::Boot { .. } => &[],
         }
     }
 

@@ -140,6 +140,11 @@ impl Ledger {
         self.state.get::<Stock>((depot, item)).map_or(0, |stock| sum_quantities(&stock.parcels))
     }
 
+    /// Returns `depot`'s stock of `lot`, or without one of an item that is not tracked by lot.
+    pub fn get_lot_stock(&self, depot: NodeIndex, item: ItemIndex, lot: Option<&LotCode>) -> u64 {
+        self.state.get::<Stock>((depot, item)).map_or(0, |stock| stock.get_lot_quantity(lot))
+    }
+
     /// Returns whether `depot` has or once had a stock of `item`.
     pub fn has_held_item(&self, depot: NodeIndex, item: ItemIndex) -> bool {
         self.state.get::<Stock>((depot, item)).is_some()

@@ -55,7 +55,7 @@ impl EntryRequest {
                 Self { recipient: Some(format_code(code, index)), ..request }
             }
         };
-        match entry.decode() {
+        let request = match entry.decode() {
             Entry::Receive { line, expires_on } => Self { expires_on, ..with_line(EntryKind::Receive, line) },
             Entry::Issue { beneficiary, lines } => {
                 let kind = if lines.len() == 1 { EntryKind::Issue } else { EntryKind::Basket };
@@ -120,7 +120,8 @@ impl EntryRequest {
             Entry::Boot { .. } => Self::new(EntryKind::Boot),
             Entry::Admin(fragment) if fragment.get_announced_rule_version().is_some() => Self::new(EntryKind::Boot),
             Entry::Admin(fragment) => Self { fragment: Some(fragment), ..Self::new(EntryKind::Admin) },
-        }
+        };
+        request.add_facts(entry.get_facts())
     }
 }
 

@@ -35,9 +35,17 @@ impl Catalog {
 }
 
 impl EntryRequest {
-    /// Returns the request without its statements about counts, which a repeat may change.
+    /// Returns the request without its answers to questions, which a repeat may change.
     pub fn to_content(&self) -> Self {
-        Self { ignore_later_counts: false, after_sequence: None, expected_lots: None, ..self.clone() }
+        let mut content = Self {
+            occurred_on: self.occurred_on.filter(|time| time.to_date().is_some()),
+            is_counted_by_receiver: None,
+            has_unbooked_documents: None,
+            expected_lots: None,
+            ..self.clone()
+        };
+        content.remove_general_answers();
+        content
     }
 
     /// Returns whether the request and `other` are the same entry under `catalog`.

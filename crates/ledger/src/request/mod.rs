@@ -2,6 +2,7 @@
 
 mod answers;
 mod display;
+mod facts;
 mod item_history;
 mod matching;
 mod quantity;
@@ -37,7 +38,7 @@ use crate::{Card, Date, ExpectedLot, Fragment, LotCode, OccurredOn, ReasonCode};
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case", ascii_case_insensitive)]
 pub enum EntryKind {
-    /// `item`, `quantity`, (`lot`, `expires_on`).
+    /// `item`, `quantity`, (`lot`, `expires_on`, `supplier`, `reference`).
     Receive,
     /// `item`, `quantity`, `household` or `recipient`, (`lot`).
     Issue,
@@ -49,7 +50,8 @@ pub enum EntryKind {
     WriteOff,
     /// `lines`, `household` or `recipient`.
     Basket,
-    /// `item`, `quantity`, (`book_quantity`, `reason_code`, `lot`, `expires_on`).
+    /// `item`, `quantity`, `has_unbooked_documents`, (`after_sequence`, `counted_on`, `book_quantity`, `reason_code`, `lot`,
+    /// `expires_on`).
     Count,
     /// `target_sequence`, (`reason_code`).
     Reverse,
@@ -129,7 +131,7 @@ pub struct EntryRequest {
     /// The cause of a write-off, count difference or reversal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason_code: Option<ReasonCode>,
-    /// The ledger's stock at the time of the count, so that entries made since then are not overwritten.
+    /// The ledger's stock at the time of the count. It gives the cut-off if `after_sequence` and `counted_on` are absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub book_quantity: Option<Quantity>,
     /// The sequence number of this depot's entry to reverse or flag.
@@ -147,15 +149,13 @@ pub struct EntryRequest {
     /// The date on which the goods of a late issue were handed over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub issued_on: Option<Date>,
-    /// The sender's own name for a waybill.
+    /// The sender's own name for a waybill, or the number of a supplier's delivery note.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// States that no later count has made the change of a confirmation, a late issue, a reversal or a return, or
-    /// that no other entry has made that of a count. It is part of the entry only for the last three.
+    /// States that no count reflects the entry, whatever the dates are. Prefer `is_counted`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ignore_later_counts: bool,
-    /// States that the goods arrived or left, or that `book_quantity` was read, after this depot's entry with this
-    /// sequence number. Only later entries can then conflict. It is not part of the entry.
+    /// The depot's last entry before the count was taken, or before the goods moved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after_sequence: Option<u64>,
     /// When the goods moved. Without it, an issue or a basket is `now`, and any other entry `unknown`.
@@ -234,7 +234,7 @@ impl EntryRequest {
         }
     }
 
-    /// Returns whether the request may describe the stock of an earlier time, so that admission checks it against counts.
+    /// Returns whether the request may describe the stock of an earlier time.
     pub fn is_backdated(&self) -> bool {
         matches!(self.kind, EntryKind::LateIssue | EntryKind::Confirm) || self.book_quantity.is_some()
     }

@@ -1,7 +1,10 @@
 //! Conversion of a request to an entry.
 
 use super::{EntryKind, EntryRequest, LineRequest, QuantityError};
-use crate::{Beneficiary, Card, CardNumber, Catalog, EncodeError, EncodedEntry, Entry, FlagTarget, Ledger, Line};
+use crate::{
+    Beneficiary, Card, CardNumber, Catalog, EncodeError, EncodedEntry, Entry, FlagTarget, Ledger, Line,
+    version::FACTS_RULE_VERSION,
+};
 
 /// Returns the number by which entries name a card.
 type FindCard<'a> = &'a dyn Fn(Card) -> Option<CardNumber>;
@@ -42,7 +45,8 @@ pub enum RequestError {
 }
 
 impl Ledger {
-    /// Resolves the codes, units and cards of `request` and encodes the entry.
+    /// Resolves the codes, units and cards of `request` and encodes the entry. It asks no question, so an entry that needs
+    /// an answer is rejected in its block; a node uses [`Ledger::prepare_entry`].
     pub fn resolve_request(&self, request: &EntryRequest) -> Result<EncodedEntry, RequestError> {
         // Before rule version 3 these entries have no such field, and `import` sets it for a whole file.
         if matches!(request.kind, EntryKind::Count | EntryKind::Return)
@@ -52,6 +56,7 @@ impl Ledger {
             return self.resolve_request(&EntryRequest { ignore_later_counts: false, ..request.clone() });
         }
         let entry = request.resolve_with(self.catalog(), &|card| self.find_card(card))?;
+        let entry = if self.rule_version() < FACTS_RULE_VERSION { entry.decode().encode()? } else { entry };
         let rule_version = entry.decode().get_rule_version();
         if rule_version > self.rule_version() {
             return Err(RequestError::NewerRulesRequired(request.kind, rule_version));
@@ -69,18 +74,24 @@ impl EntryRequest {
     /// Checks everything but the register, and returns the request with `catalog`'s codes and in base units.
     pub fn normalize(&self, catalog: &Catalog) -> Result<Self, RequestError> {
         let entry = self.resolve_with(catalog, &|_| Some(0))?;
-        let Self { household, ignore_later_counts, after_sequence, .. } = *self;
-        Ok(Self { household, ignore_later_counts, after_sequence, ..Self::from_entry(&entry, catalog) })
+        let Self { household, ignore_later_counts, after_sequence, is_counted, is_counted_by_receiver, .. } = *self;
+        Ok(Self {
+            household,
+            ignore_later_counts,
+            after_sequence,
+            is_counted,
+            is_counted_by_receiver,
+            counted_sequences: self.counted_sequences.clone(),
+            uncounted_sequences: self.uncounted_sequences.clone(),
+            ..Self::from_entry(&entry, catalog)
+        })
     }
 
     fn resolve_with(&self, catalog: &Catalog, find_card: FindCard) -> Result<EncodedEntry, RequestError> {
         // Each field that the kind uses is taken out of the copy, so that any field left in it is unexpected.
         let mut remainder = Self { expected_lots: None, ..self.clone() };
         let entry = remainder.take_entry(catalog, find_card)?;
-        if self.is_backdated() {
-            (remainder.ignore_later_counts, remainder.after_sequence) = (false, None);
-        }
-        remainder.discard_stated_facts();
+        remainder.remove_facts();
         if remainder != Self::new(self.kind) {
             let fields = serde_json::to_value(&remainder).expect("a request is representable in JSON");
             let field = fields.as_object().into_iter().flat_map(|fields| fields.keys()).find(|name| *name != "kind");
@@ -89,20 +100,7 @@ impl EntryRequest {
         if entry.is_system() {
             return Err(RequestError::SystemKind(EntryKind::Boot));
         }
-        Ok(entry.encode()?)
-    }
-
-    /// Removes the fields of rule version 4, which no entry carries yet.
-    fn discard_stated_facts(&mut self) {
-        (self.occurred_on, self.is_counted, self.is_counted_by_receiver) = (None, None, None);
-        (self.counted_sequences, self.uncounted_sequences) = (None, None);
-        match self.kind {
-            EntryKind::Receive => (self.supplier, self.reference) = (None, None),
-            EntryKind::Count => {
-                (self.has_unbooked_documents, self.counted_on, self.after_sequence) = (None, None, None)
-            }
-            _ => {}
-        }
+        Ok(entry.encode_with_facts(&self.get_stated_facts())?)
     }
 
     fn take_entry(&mut self, catalog: &Catalog, find_card: FindCard) -> Result<Entry, RequestError> {

@@ -89,7 +89,9 @@ impl Executor<'_> {
             officers.verify_aggregate(self.scheme, &Proposal::create_message(&self.chain_id, body), aggregate)
         })?;
         // The software of earlier versions cannot decode it.
-        if matches!(&proposal.operation, Operation::Update(it) if it.get_rule_version() > self.parent.rule_version) {
+        if matches!(&proposal.operation, Operation::Update(it) if it.get_rule_version() > self.parent.rule_version)
+            || self.has_frozen_rules() && matches!(proposal.operation, Operation::MoveStatedStock { .. })
+        {
             return Err(AdminError::Malformed);
         }
         if proposal.nonce != self.globals.next_nonce {
@@ -124,7 +126,7 @@ impl Executor<'_> {
         if proposal.effective_height <= self.height || is_date_reached {
             self.apply_proposal(proposal)?;
             self.record_result(proposal, None);
-        } else if matches!(proposal.operation, Operation::MoveStock { .. }) {
+        } else if matches!(proposal.operation, Operation::MoveStock { .. } | Operation::MoveStatedStock { .. }) {
             // Every movement belongs to an entry.
             return Err(AdminError::Invalid("move_stock cannot be scheduled".to_owned()));
         } else {

@@ -1,125 +1,144 @@
-//! Physical counts, and the checks that keep a later entry from repeating a count's correction.
-//!
-//! The [`CountLog`] serves rule version 2. Stored blocks must give their recorded results, so that code keeps its faults.
-
-use slotledger_crypto::NodeIndex;
+//! Physical counts and their reversal.
 
 use super::{Executor, stock::Cause};
 use crate::{
-    Date, ItemIndex, Line, LotCode, MovementKind, ReasonCode, Rejection,
-    state::{CountLog, CountRecord, LoggedCount, Parcel, Stock, StockLevels, UndoRecord, Waybill, sum_quantities},
+    Date, ItemIndex, Line, MAX_STOCK, MovementKind, OccurredOn, Rejection,
+    entry::{CountFacts, CutOff},
+    state::{CountEffects, CountOrigin, ExternalChangeKind, LastCount, Lot, Parcel, UndoRecord, sum_quantities},
 };
 
-pub(super) const MAX_COUNTS_PER_LOT: usize = 8;
-pub(super) const MAX_COUNTS_PER_ITEM: usize = 48;
-const MAX_LEVEL_RANGES: usize = 16;
-/// A book quantity is taken to be at most this old if it equals that of an earlier count.
-pub(super) const MAX_SHARED_BOOK_AGE_DAYS: u16 = 35;
-/// A book quantity that equals that of no earlier count is taken to be at most this old.
-pub const MAX_BOOK_AGE_DAYS: u16 = 7;
-
-/// Returns the age up to which a count is replaced by one that has the same book quantity if `is_same_start`.
-pub(super) fn get_max_age_days(is_same_start: bool) -> u16 {
-    if is_same_start { MAX_SHARED_BOOK_AGE_DAYS } else { MAX_BOOK_AGE_DAYS }
-}
-
-/// Returns the index of the count that a new one evicts from a log. `lot_matches` has, for each logged count, whether
-/// it is of the new one's lot.
-pub(super) fn find_evicted_index(mut lot_matches: impl ExactSizeIterator<Item = bool> + Clone) -> Option<usize> {
-    match lot_matches.clone().filter(|&is_match| is_match).count() {
-        MAX_COUNTS_PER_LOT.. => lot_matches.position(|is_match| is_match),
-        _ => (lot_matches.len() >= MAX_COUNTS_PER_ITEM).then_some(0),
-    }
-}
-
-/// Adds `level`, and joins the two closest `ranges` if there are too many.
-pub(super) fn insert_level(ranges: &mut StockLevels, level: u64) {
-    let index = ranges.partition_point(|&(_, last)| last < level);
-    if ranges.get(index).is_none_or(|&(first, _)| level < first) {
-        ranges.insert(index, (level, level));
-    }
-    if ranges.len() > MAX_LEVEL_RANGES
-        && let Some(index) = (1..ranges.len()).min_by_key(|&index| ranges[index].0 - ranges[index - 1].1)
-    {
-        ranges[index - 1].1 = ranges.remove(index).1;
-    }
-}
-
-impl CountRecord {
-    /// Returns whether a count from `book_quantity` on `date` may replace this one.
-    fn is_replaceable(&self, book_quantity: u64, date: Date) -> bool {
-        date.count_days_since(self.date) <= get_max_age_days(self.book_quantity == book_quantity)
-    }
-
-    /// Returns whether the ledger has shown `book_quantity` since this count. Within a joined range that is uncertain,
-    /// and the count's own book quantity is then more likely to have been read before it.
-    fn has_level(&self, book_quantity: u64) -> bool {
-        self.levels.iter().any(|&(first, last)| {
-            [first, last].contains(&book_quantity)
-                || (first..last).contains(&book_quantity) && book_quantity != self.book_quantity
-        })
-    }
-}
-
 impl Executor<'_> {
+    /// Sets the stock to the counted quantity plus the movements that physically follow the count.
     pub(super) fn execute_count(
         &mut self,
         line: &Line,
         book_quantity: Option<u64>,
         expires_on: Option<Date>,
-        reason: Option<ReasonCode>,
     ) -> Result<(), Rejection> {
+        let (item, lot, stock) = (line.item, line.lot.as_ref(), self.get_stock(line.item));
         self.require_lot_if_tracked(line)?;
-        let (item, lot) = (line.item, line.lot.as_ref());
-        if !self.has_released_rules() && expires_on.is_some() {
+        if expires_on.is_some() {
             self.resolve_lot(line, expires_on)?;
         }
-        let stock = self.get_stock(item);
-        if let Some(code) = lot.filter(|_| self.has_version_3_rules() && expires_on.is_some())
+        if let Some(code) = lot.filter(|_| expires_on.is_some())
             && stock.parcels.iter().filter(|parcel| line.allows_parcel(parcel)).count() > 1
         {
             return Err(Rejection::SeveralExpiryDates(code.clone()));
         }
-        if self.has_version_3_rules() {
-            self.check_stock_moves(line, book_quantity)?;
-        }
-        let book_quantity = book_quantity.unwrap_or(stock.get_lot_quantity(lot));
-        let applied_difference = self.sum_replaced_differences(item, lot, book_quantity)?;
-        let difference = line.quantity as i64 - book_quantity as i64 - applied_difference;
-        if self.has_version_3_rules() {
-            let surplus = if reason == Some(ReasonCode::Opening) { 0 } else { difference.max(0) as u64 };
-            self.check_cancelled_arrivals(item, lot, surplus)?;
-        }
+        // The count of an earlier release states nothing, so any document may be unbooked.
+        let facts = self.document.facts.count.clone();
+        let facts = facts.unwrap_or(CountFacts { has_unbooked_documents: true, ..CountFacts::default() });
+        let difference = self.compute_difference(line, book_quantity, &facts)?;
+        let count = self.create_last_count(item, facts);
+        self.document.effects.replaced_count = Some((lot.cloned(), self.replace_last_count(item, lot, Some(count))));
+
         let (quantity, cause) = (difference.unsigned_abs(), MovementKind::CountAdjustment.into());
-        self.log_count(
-            item,
-            lot,
-            (line.quantity, book_quantity),
-            difference,
-            None,
-            reason == Some(ReasonCode::Opening),
-        );
         let mut parcels = Vec::new();
-        if difference == 0 {
-            self.record_movement(item, lot, 0, cause);
-        } else if difference > 0 {
+        if difference > 0 {
+            let former_lot = lot.filter(|_| stock.get_lot_quantity(lot) == 0).and_then(|it| self.find_lot(item, it));
+            let expires_on = expires_on.or(former_lot.map(|lot| lot.expires_on));
             parcels.push(Parcel { lot: self.resolve_lot(line, expires_on)?, quantity });
             self.add_stock(item, &parcels, cause)?;
-        } else {
+        } else if difference < 0 {
             parcels = self.remove_stock(&Line { quantity, ..line.clone() }, cause)?;
+        } else {
+            self.record_movement(item, lot, 0, cause);
+            let lot = lot.cloned().zip(expires_on).map(|(code, expires_on)| Lot { code, expires_on });
+            self.record_emptied_lots(item, &[Parcel { lot, quantity }], &stock);
         }
-        if !self.has_released_rules() {
-            let is_surplus = difference > 0 || difference == 0 && self.has_version_3_rules();
-            self.append_undo_record(&UndoRecord::Count { item, parcels, is_surplus });
-        } else if difference != 0 {
-            let mut stock = self.get_stock(item);
-            let last_sequence = if difference > 0 { &mut stock.surplus_sequence } else { &mut stock.shortage_sequence };
-            *last_sequence = Some(self.depot_record.next_sequence);
-            self.put_stock(item, &stock);
-        }
+        self.append_undo_record(&UndoRecord::Count { item, parcels, is_surplus: difference >= 0 });
         Ok(())
     }
 
+    /// Returns the change of the stock by the count of `line`.
+    fn compute_difference(
+        &self,
+        line: &Line,
+        book_quantity: Option<u64>,
+        facts: &CountFacts,
+    ) -> Result<i64, Rejection> {
+        let stock = self.get_stock(line.item).get_lot_quantity(line.lot.as_ref());
+        let answer_required = Rejection::AnswerRequired(self.get_item(line.item)?.code.clone());
+        let moved_quantity = self.sum_unseen_arrivals(line, facts)?.ok_or(answer_required.clone())?;
+        let compute_difference = |later_change: i64| {
+            let new_stock = i128::from(line.quantity) + i128::from(later_change) + moved_quantity;
+            let difference = new_stock - i128::from(stock);
+            (difference.unsigned_abs() <= MAX_STOCK.into()).then_some(difference as i64).ok_or(Rejection::StockOverflow)
+        };
+        let Some(CutOff { difference, later_change, .. }) = facts.cut_off else {
+            // No node has resolved the cut-off of an earlier time that such a count names.
+            let is_earlier = self.get_counted_on().is_some_and(|date| date < self.globals.date);
+            let is_current = !is_earlier && book_quantity.is_none_or(|quantity| quantity == stock);
+            return if is_current { compute_difference(0) } else { Err(answer_required) };
+        };
+        match (difference, later_change.map(compute_difference).transpose()?) {
+            (Some(stated), Some(computed)) if stated != computed => Err(answer_required),
+            (stated, computed) => stated.or(computed).ok_or(answer_required),
+        }
+    }
+
+    /// Sums the stock that officers have moved here since the count of `line` was admitted. Returns `None` if the count may
+    /// include those goods, or a load that its sender has taken back since.
+    fn sum_unseen_arrivals(&self, line: &Line, facts: &CountFacts) -> Result<Option<i128>, Rejection> {
+        let (lot, changes) = (line.lot.as_ref(), self.get_external_changes(self.depot, line.item));
+        let first_index = facts.external_change_count.unwrap_or_else(|| {
+            self.find_last_count(self.depot, line.item, lot).map_or(0, |count| count.external_change_count)
+        });
+        let is_admitted = facts.external_change_count.is_some();
+        let mut sum = Some(0);
+        for (_, change) in changes.iter_changes(lot).filter(|&(index, _)| index >= first_index) {
+            match change.kind {
+                ExternalChangeKind::Departure => {
+                    return Err(Rejection::SupersededCount {
+                        item: self.get_item(line.item)?.code.clone(),
+                        sequence: None,
+                    });
+                }
+                ExternalChangeKind::NoEffect => {}
+                ExternalChangeKind::Arrival | ExternalChangeKind::CancelledLoad { .. }
+                    if facts.has_unbooked_documents =>
+                {
+                    sum = None;
+                }
+                ExternalChangeKind::Arrival => {
+                    sum = sum.filter(|_| is_admitted).map(|sum| sum + i128::from(change.quantity));
+                }
+                ExternalChangeKind::CancelledLoad { .. } => {}
+            }
+        }
+        Ok(sum)
+    }
+
+    fn get_counted_on(&self) -> Option<Date> {
+        self.document.facts.occurred_on.and_then(OccurredOn::to_date)
+    }
+
+    fn create_last_count(&self, item: ItemIndex, facts: CountFacts) -> LastCount {
+        let (sequence, today) = (self.depot_record.next_sequence, self.globals.date);
+        let dates = match (self.get_counted_on(), facts.dates) {
+            (Some(date), _) => (date, date),
+            (None, Some((first_date, last_date))) if facts.cut_off.is_some() => (first_date, last_date),
+            // The node's copy of the ledger may have had an old date when it admitted the count.
+            (None, dates) => (dates.map_or(today, |(first_date, _)| first_date), today),
+        };
+        let cut_off = facts.cut_off.unwrap_or(CutOff { end_sequence: sequence, ..CutOff::default() });
+        let counted_ranges = cut_off.counted_ranges.iter().map(|range| range.start..range.end.min(sequence));
+        LastCount {
+            origin: CountOrigin::Count,
+            sequence,
+            end_sequence: cut_off.end_sequence.min(sequence),
+            uncertain_entry_count: cut_off.uncertain_entry_count.min(sequence),
+            counted_ranges: counted_ranges.collect(),
+            dates: (dates.0.min(today), dates.1.min(today)),
+            epoch: self.settings.get_epoch(),
+            has_unbooked_documents: facts.has_unbooked_documents,
+            external_change_count: self.get_external_changes(self.depot, item).count_all(),
+            is_reversible: true,
+        }
+    }
+
+    /// Takes back the count `sequence`, which added `parcels` if `is_surplus` and otherwise removed them. If a later count
+    /// stands, the difference becomes part of that one.
     pub(super) fn undo_count(
         &mut self,
         sequence: u64,
@@ -127,178 +146,36 @@ impl Executor<'_> {
         parcels: &[Parcel],
         is_surplus: bool,
     ) -> Result<(), Rejection> {
-        let Some(lot) = parcels.first().map(Parcel::lot_code) else {
-            if self.has_version_3_rules() {
-                self.withdraw_count(item, sequence);
-            }
-            return Ok(());
+        let replaced_count =
+            self.transaction.get((self.depot, sequence)).and_then(|it: CountEffects| it.replaced_count);
+        let lot = match (&replaced_count, parcels.first()) {
+            (Some((lot, _)), _) => lot.clone(),
+            (None, Some(parcel)) => parcel.lot_code().cloned(),
+            (None, None) => return Ok(()),
         };
-        if self.has_version_3_rules() {
-            self.check_last_count(sequence, item, lot)?;
-        } else if let Some(count) = self.get_counts_after(sequence, item, lot).last() {
-            return Err(Rejection::CorrectedByCount(count.sequence));
-        }
-        let difference = sum_quantities(parcels) as i64 * if is_surplus { -1 } else { 1 };
-        let held_quantity = self.get_stock(item).get_lot_quantity(lot);
-        let quantities = (held_quantity.saturating_add_signed(difference), held_quantity);
-        self.log_count(item, lot, quantities, difference, Some(sequence), false);
-        let cause = Cause::create_reversal(MovementKind::CountAdjustment);
-        if is_surplus { self.remove_parcels(item, parcels, cause) } else { self.add_stock(item, parcels, cause) }
-    }
-
-    /// Rejects the reversal of entry `sequence`, which would add `parcels` to the stock if `is_increase` and otherwise
-    /// remove them, if a later count of one of their lots may have made that change.
-    pub(super) fn check_not_counted(
-        &self,
-        sequence: u64,
-        item: ItemIndex,
-        parcels: &[Parcel],
-        is_increase: bool,
-    ) -> Result<(), Rejection> {
-        if self.has_version_3_rules() {
-            return parcels
-                .iter()
-                .try_for_each(|parcel| self.check_no_correction_since(sequence, item, parcel.lot_code()));
-        }
-        for parcel in parcels {
-            let counts = self.get_counts_after(sequence, item, parcel.lot_code());
-            let difference =
-                counts.iter().map(|count| count.difference).sum::<i64>() * if is_increase { 1 } else { -1 };
-            if let Some(count) = counts.last().filter(|_| 2 * difference > parcel.quantity as i64) {
-                return Err(Rejection::CorrectedByCount(count.sequence));
-            }
-        }
-        Ok(())
-    }
-
-    /// The first rule version recorded only the direction of a count, so any such count may have corrected the entry.
-    /// From version 3, [`Self::check_not_counted`] covers those counts.
-    pub(super) fn check_not_counted_by_released_rules(
-        &self,
-        sequence: u64,
-        item: ItemIndex,
-        is_increase: bool,
-    ) -> Result<(), Rejection> {
-        let stock = self.get_stock(item);
-        match if is_increase { stock.surplus_sequence } else { stock.shortage_sequence } {
-            Some(count_sequence) if count_sequence > sequence && !self.has_version_3_rules() => {
-                Err(Rejection::CorrectedByCount(count_sequence))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Records the quantities of `stock` with the latest recent count of each lot.
-    pub(super) fn record_levels(&mut self, item: ItemIndex, stock: &Stock) {
-        if self.has_version_3_rules() {
-            return self.update_levels(item, stock);
-        }
-        let Some(CountLog(mut counts)) = self.transaction.get((self.depot, item)) else { return };
-        let mut is_changed = false;
-        for index in 0..counts.len() {
-            let (count, later_counts) = counts[index..].split_first_mut().expect("index is within counts");
-            if self.globals.date.count_days_since(count.date) <= MAX_SHARED_BOOK_AGE_DAYS
-                && later_counts.iter().all(|later| later.lot != count.lot)
+        let (lot, sign) = (lot.as_ref(), if is_surplus { -1 } else { 1 });
+        let is_replaced = match self.find_last_count(self.depot, item, lot) {
+            None => false,
+            Some(count)
+                if count.sequence == sequence && !count.is_reversible || count.origin == CountOrigin::Evicted =>
             {
-                insert_level(&mut count.levels, stock.get_lot_quantity(count.lot.as_ref()));
-                is_changed = true;
+                return Err(Rejection::IrreversibleCount(sequence));
             }
-        }
-        if is_changed {
-            self.transaction.put((self.depot, item), &CountLog(counts));
-        }
-    }
-
-    /// Sums the differences of the counts since the ledger last showed `book_quantity`. A count that starts from that
-    /// figure has seen the same goods, so those differences are part of its own.
-    pub(super) fn sum_replaced_differences(
-        &self,
-        item: ItemIndex,
-        lot: Option<&LotCode>,
-        book_quantity: u64,
-    ) -> Result<i64, Rejection> {
-        if book_quantity == self.get_stock(item).get_lot_quantity(lot) {
-            return Ok(0);
-        }
-        if self.has_version_3_rules() {
-            return self.sum_logged_differences(item, lot, book_quantity);
-        }
-        let (mut sum, mut accepted_sum) = (0, 0);
-        for count in self.get_counts(item, lot).rev().take_while(|count| !count.has_level(book_quantity)) {
-            sum += count.difference;
-            if count.is_replaceable(book_quantity, self.globals.date) {
-                accepted_sum = sum;
+            Some(count) if count.get_open_order(Some(sequence)) == super::Order::Possible => {
+                self.decide_last_count(item, lot, sign * sum_quantities(parcels) as i64)
             }
+            Some(count) => count.sequence != sequence,
+        };
+        let cause = Cause::create_reversal(MovementKind::CountAdjustment);
+        if is_replaced {
+            parcels.iter().for_each(|parcel| self.reclassify_parcel(item, parcel, sign, cause));
+            // The later count would otherwise restore this one when it is reversed.
+            self.make_count_irreversible(item, lot);
+            return Ok(());
         }
-        Ok(accepted_sum)
-    }
-
-    pub(super) fn iter_inbound_waybills(&self, item: ItemIndex) -> impl Iterator<Item = Waybill> {
-        (0..self.committee.node_count() as NodeIndex).flat_map(move |sender| {
-            let route = ((self.depot, sender), item);
-            self.transaction.scan::<Waybill>((route, 0)..=(route, u64::MAX)).map(|(_, waybill)| waybill)
-        })
-    }
-
-    fn get_counts(&self, item: ItemIndex, lot: Option<&LotCode>) -> impl DoubleEndedIterator<Item = CountRecord> {
-        let CountLog(counts) = self.transaction.get((self.depot, item)).unwrap_or_default();
-        counts.into_iter().filter(move |count| count.lot.as_ref() == lot)
-    }
-
-    fn get_counts_after(&self, sequence: u64, item: ItemIndex, lot: Option<&LotCode>) -> Vec<CountRecord> {
-        self.get_counts(item, lot).filter(|count| count.sequence > sequence && !count.is_reversed).collect()
-    }
-
-    /// Logs a count, or the reversal of the count `reversed_sequence`, before it changes the stock.
-    fn log_count(
-        &mut self,
-        item: ItemIndex,
-        lot: Option<&LotCode>,
-        (quantity, book_quantity): (u64, u64),
-        difference: i64,
-        reversed_sequence: Option<u64>,
-        is_opening: bool,
-    ) {
-        if self.has_version_3_rules() {
-            let level = self.get_stock(item).get_lot_quantity(lot).saturating_add_signed(difference);
-            let count = LoggedCount {
-                lot: lot.cloned(),
-                sequence: self.depot_record.next_sequence,
-                date: self.get_depot_date(),
-                quantity,
-                book_quantity,
-                difference,
-                is_reversed: reversed_sequence.is_some(),
-                is_opening,
-                has_transit: (difference > 0 || quantity > book_quantity)
-                    && self.iter_inbound_waybills(item).next().is_some(),
-                has_departed_stock: self.sum_departed_stock(item, lot) > 0,
-                levels: vec![(level, level)],
-            };
-            return self.record_count(item, count, reversed_sequence);
+        if let Some((_, count)) = replaced_count {
+            self.replace_last_count(item, lot, count);
         }
-        if self.has_released_rules() || difference == 0 {
-            return;
-        }
-        let CountLog(mut counts) = self.transaction.get((self.depot, item)).unwrap_or_default();
-        for count in &mut counts {
-            count.is_reversed |= Some(count.sequence) == reversed_sequence;
-            if self.globals.date.count_days_since(count.date) > MAX_SHARED_BOOK_AGE_DAYS {
-                count.levels.clear();
-            }
-        }
-        if let Some(index) = find_evicted_index(counts.iter().map(|count| count.lot.as_ref() == lot)) {
-            counts.remove(index);
-        }
-        counts.push(CountRecord {
-            lot: lot.cloned(),
-            sequence: self.depot_record.next_sequence,
-            date: self.globals.date,
-            book_quantity,
-            difference,
-            is_reversed: reversed_sequence.is_some(),
-            levels: Vec::new(),
-        });
-        self.transaction.put((self.depot, item), &CountLog(counts));
+        if is_surplus { self.remove_parcels(item, parcels, cause) } else { self.add_stock(item, parcels, cause) }
     }
 }

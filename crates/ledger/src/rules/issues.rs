@@ -103,6 +103,7 @@ impl Executor<'_> {
         if let Some(card) = card {
             let record = self.get_active_household(card)?;
             self.check_registered(card, record.as_ref())?;
+            self.check_same_period(lines)?;
             first_card = Some(get_first_card(card, record.as_ref()));
             charges = self.charge_household(card, record, lines, None)?;
         }
@@ -120,6 +121,15 @@ impl Executor<'_> {
             lines: issued_lines,
         }));
         Ok(())
+    }
+
+    /// Rejects an issue of an earlier ration period, which would use up today's allowance.
+    fn check_same_period(&self, lines: &[Line]) -> Result<(), Rejection> {
+        let Some(date) = self.document.timing.occurred_on.to_date() else { return Ok(()) };
+        let is_earlier =
+            |line: &&Line| self.get_period(line.item, date) != self.get_period(line.item, self.globals.date);
+        let Some(line) = lines.iter().filter(|line| self.has_limit(line.item)).find(is_earlier) else { return Ok(()) };
+        Err(Rejection::EarlierPeriod { item: self.get_item(line.item)?.code.clone(), date })
     }
 
     /// `late_date` is the date of a late issue, to which no allowance applies.
@@ -242,6 +252,6 @@ impl Executor<'_> {
                 available,
             });
         }
-        Rejection::WithRemainders { cause: Box::new(cause), remainders }
+        Rejection::WithRemainders { cause: Box::new(self.name_unusable_lot(cause, lines)), remainders }
     }
 }

@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use slotledger_crypto::NodeIndex;
 
-use super::{Executor, transfers::create_cause};
+use super::{Executor, loads::MoveStatement, transfers::create_cause};
 use crate::{
     AdminError, CommitteeError, DepotWeight, ItemIndex,
-    MovementKind::{TransferIn, TransferOut},
+    MovementKind::TransferIn,
     Operation,
     admin::check_no_negation,
     state::{Cargo, CommitteeChangeCount, LinkKeyRecord, Shipment, Stock, SuspendedDepot, merge_parcels},
@@ -15,7 +15,12 @@ use crate::{
 
 impl Executor<'_> {
     /// Moves the stock of the departed depot `from` to the member `to`, with what removed depots have sent to it.
-    pub(super) fn move_stock(&mut self, from: NodeIndex, to: NodeIndex) -> Result<(), AdminError> {
+    pub(super) fn move_stock(
+        &mut self,
+        from: NodeIndex,
+        to: NodeIndex,
+        statement: Option<MoveStatement>,
+    ) -> Result<(), AdminError> {
         let members = self.committee.members();
         if usize::from(from) >= self.committee.node_count() || members.contains(from) || !members.contains(to) {
             return Err(AdminError::Invalid(format!(
@@ -39,25 +44,19 @@ impl Executor<'_> {
                 self.put_shipment(sender, number, &shipment);
             }
         }
-        let mut result = Err(AdminError::Invalid(format!("depot {from} has no stock")));
+        if self.has_frozen_rules() {
+            return self.move_frozen_stocks((submitting_depot, from, to), stocks);
+        }
+        let mut moved_stocks = Vec::new();
         for ((_, item), mut stock) in stocks.into_iter().filter(|(_, stock)| !stock.parcels.is_empty()) {
-            let parcels = std::mem::take(&mut stock.parcels);
-            self.depot = from;
-            self.record_parcels(item, &parcels, -1, create_cause(TransferOut, to, false));
+            moved_stocks.push((item, std::mem::take(&mut stock.parcels)));
             self.put_stock(item, &stock);
-            self.record_stock_move(submitting_depot, from, item, &parcels);
-            self.depot = to;
-            result = self.check_moved_parcels(item, &parcels).and_then(|()| {
-                self.add_stock_within(item, &parcels, create_cause(TransferIn, from, false), usize::MAX)
-                    .map_err(|rejection| AdminError::Invalid(rejection.to_string()))
-            });
-            if result.is_err() {
-                break;
-            }
-            self.record_stock_move(submitting_depot, from, item, &parcels);
         }
         self.depot = submitting_depot;
-        result
+        if moved_stocks.is_empty() {
+            return Err(AdminError::Invalid(format!("depot {from} has no stock")));
+        }
+        self.move_parcels((from, to), &moved_stocks, statement)
     }
 
     /// Records which depots are suspended. The committee alone cannot tell them from removed ones.

@@ -3,14 +3,9 @@
 mod activation;
 mod allowances;
 mod authorization;
-mod book_search;
 mod calendar;
-mod cancelled_arrivals;
 mod cards;
 mod compaction;
-mod count_conflicts;
-mod count_history;
-mod counted_arrivals;
 mod counts;
 mod date_corrections;
 mod dated_operations;
@@ -21,11 +16,15 @@ mod frozen;
 mod history;
 mod household_changes;
 mod issues;
-mod lot_history;
+mod last_counts;
+mod loads;
+mod lots;
 mod membership;
 mod operations;
+mod preview;
 mod proposal_prediction;
 mod quotas;
+mod reclassification;
 mod register;
 mod register_history;
 mod released;
@@ -41,11 +40,12 @@ use std::sync::Arc;
 
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
-pub(crate) use self::allowances::Allowance;
+pub(crate) use self::{
+    allowances::Allowance,
+    preview::Preview,
+    reclassification::{Document, Order, Timing, UndecidedGoods},
+};
 pub use self::{
-    book_search::BookSearch,
-    count_conflicts::CountConflict,
-    counts::MAX_BOOK_AGE_DAYS,
     expected_lots::{ExpectedLot, UnexpectedExpiry},
     register_history::{EntryTime, HouseholdState, RegisterEntry, RegisterHistory},
 };
@@ -92,8 +92,10 @@ pub(crate) struct Executor<'a> {
     depot_record: DepotRecord,
     /// Before rule version 4, the date that the depot has reported, if it is after the ledger's.
     reported_date: Date,
-    /// Whether the executing entry has `ignore_later_counts`.
+    /// Under rule version 3, whether the executing entry has `ignore_later_counts`.
     ignores_later_counts: bool,
+    /// From rule version 4, the facts of the executing entry.
+    document: Document,
     /// Whether the executing operation gives a setting back a value that it has had.
     is_restoring_setting: bool,
     /// Whether an operation in the executing batch has failed authorization.
@@ -176,6 +178,7 @@ impl<'a> Executor<'a> {
             depot_record: DepotRecord::default(),
             reported_date: Date::default(),
             ignores_later_counts: false,
+            document: Document::default(),
             is_restoring_setting: false,
             has_failed_authorization: false,
             has_announcement: false,
@@ -192,6 +195,7 @@ impl<'a> Executor<'a> {
     fn execute_observed_block(mut self, block: &Block, mut observe: impl FnMut(&mut Self, usize)) -> BlockResult {
         let entry_count = block.count_entries();
         let (mut outcomes, mut sequences) = (Vec::with_capacity(entry_count), Vec::with_capacity(entry_count));
+        self.start_count_rules();
         match self.has_version_4_rules() {
             true => self.start_version_4_rules(),
             false => self.record_upgrade(),
@@ -204,7 +208,9 @@ impl<'a> Executor<'a> {
             }
             self.apply_dated_operations();
         }
-        self.start_lot_history();
+        if self.has_frozen_rules() {
+            self.start_lot_history();
+        }
         for batch in &block.batches {
             self.start_batch(batch.depot);
             for entry in &batch.entries {
@@ -264,11 +270,22 @@ impl<'a> Executor<'a> {
 
     fn dispatch_entry(&mut self, encoded_entry: &EncodedEntry) -> Result<(), Rejection> {
         let (entry, submitter) = (encoded_entry.decode(), encoded_entry.get_submitter());
-        if self.has_released_rules() && submitter.is_some() || entry.get_rule_version() > self.parent.rule_version {
+        if self.has_released_rules() && submitter.is_some()
+            || self.has_frozen_rules() && encoded_entry.has_facts()
+            || entry.get_rule_version() > self.parent.rule_version
+        {
             return Err(Rejection::NewerRulesRequired);
         }
-        self.ignores_later_counts = entry.ignores_later_counts();
         let submitter_name = submitter.map(|submitter| self.record_submitter(submitter)).transpose()?;
+        if self.has_frozen_rules() {
+            self.ignores_later_counts = entry.ignores_later_counts();
+            return self.execute_kind(entry, submitter_name);
+        }
+        let document = Document::new(&entry, encoded_entry.get_facts());
+        self.execute_document(document, |executor| executor.execute_kind(entry, submitter_name))
+    }
+
+    fn execute_kind(&mut self, entry: Entry, submitter_name: Option<String>) -> Result<(), Rejection> {
         match entry {
             Entry::Receive { line, expires_on } => self.execute_receive(&line, expires_on),
             Entry::Issue { beneficiary, lines } => self.execute_issue(beneficiary, &lines),
@@ -287,8 +304,11 @@ impl<'a> Executor<'a> {
             Entry::Flag(target) => self.execute_flag(target, submitter_name),
             Entry::CorrectExpiry { item, lot, expires_on } => self.execute_correct_expiry(item, lot, expires_on),
             Entry::WriteOff { line, .. } => self.execute_write_off(&line),
-            Entry::Count { line, book_quantity, expires_on, reason, .. } => {
-                self.execute_count(&line, book_quantity, expires_on, reason)
+            Entry::Count { line, book_quantity, expires_on, reason, .. } if self.has_frozen_rules() => {
+                self.execute_frozen_count(&line, book_quantity, expires_on, reason)
+            }
+            Entry::Count { line, book_quantity, expires_on, .. } => {
+                self.execute_count(&line, book_quantity, expires_on)
             }
             Entry::Reverse { sequence, .. } => self.execute_reverse(sequence),
             Entry::ReplaceCard { old_card, new_card } => self.execute_replace_card(old_card, new_card),
@@ -357,8 +377,12 @@ impl<'a> Executor<'a> {
     }
 
     /// Returns whether the block has rule version 4 or later.
-    #[allow(dead_code, reason = "rule version 4 does not differ from version 3 yet")]
     fn has_version_4_rules(&self) -> bool {
         self.parent.rule_version >= 4
+    }
+
+    /// Returns whether the block has one of the rule versions 1 to 3, for which alone [`frozen`] is called.
+    fn has_frozen_rules(&self) -> bool {
+        !self.has_version_4_rules()
     }
 }

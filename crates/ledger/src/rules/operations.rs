@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use slotledger_crypto::NodeIndex;
 
-use super::Executor;
+use super::{Executor, loads::MoveStatement};
 use crate::{
     AdminError, Catalog, CurrentSettings, Depot, Item, ItemIndex, LateIssuePolicy, LotCode, Officers, Operation,
     Update,
@@ -61,7 +61,11 @@ impl Executor<'_> {
             Operation::RestoreCard { card } => self.restore_card(*card)?,
             Operation::ClearHomeDepot { card } => self.clear_home_depot(*card)?,
             Operation::UndoDepots { depots, since } => self.undo_depots(depots, *since)?,
-            Operation::MoveStock { from, to } => self.move_stock(*from, *to)?,
+            Operation::MoveStock { from, to } => self.move_stock(*from, *to, None)?,
+            Operation::MoveStatedStock { from, to, is_counted, items } => {
+                let items = items.iter().map(|code| self.find_item(code)).collect::<Result<Vec<_>, _>>()?;
+                self.move_stock(*from, *to, Some(MoveStatement { is_counted: *is_counted, items: &items }))?
+            }
             Operation::SetDepotName { depot, name } => self.set_depot_name(*depot, name)?,
             Operation::SetLateIssues(policy) => {
                 if self.has_version_3_rules() && policy.is_none() {
@@ -217,7 +221,9 @@ impl Executor<'_> {
         if lots.0.len() > MAX_RECALLED_LOTS {
             return Err(AdminError::Invalid(format!("{code} already has {MAX_RECALLED_LOTS} recalled lots")));
         }
-        self.record_recall_date(index, lot, &lots);
+        if self.has_frozen_rules() {
+            self.record_recall_date(index, lot, &lots);
+        }
         self.transaction.put(index, &lots);
         Ok(())
     }

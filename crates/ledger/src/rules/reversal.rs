@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 use super::{Executor, stock::Cause};
 use crate::{
     ItemIndex, MovementKind, Rejection,
-    state::{DepotRecord, Flag, Handover, Parcel, UndoRecord},
+    state::{CountEffects, DepotRecord, Flag, Handover, Parcel, Transaction, UndoRecord},
 };
 
 /// The size of one depot's undo log: about 2,000 issues.
@@ -19,12 +19,30 @@ const RECORD_OVERHEAD_BYTES: usize = 10;
 /// Eviction frees this much beyond the excess, so that the log's oldest leaf is not rewritten for every entry.
 const EVICTION_BYTES: usize = 1024;
 
+/// Returns what the undo log is charged for the [`CountEffects`] of the entry `id`.
+fn get_charged_size(transaction: &Transaction, id: (NodeIndex, u64)) -> usize {
+    match transaction.get_size::<CountEffects>(id) {
+        0 => 0,
+        size => size + RECORD_OVERHEAD_BYTES,
+    }
+}
+
+/// Returns the size that the undo log was charged for the deleted record.
+fn delete_count_effects(transaction: &mut Transaction, id: (NodeIndex, u64)) -> usize {
+    let size = get_charged_size(transaction, id);
+    if size > 0 {
+        transaction.delete::<CountEffects>(id);
+    }
+    size
+}
+
 impl Executor<'_> {
     pub(super) fn execute_reverse(&mut self, sequence: u64) -> Result<(), Rejection> {
         let id = (self.depot, sequence);
         if let Some(record) = self.transaction.get(id) {
             self.undo_entry(sequence, record)?;
             self.depot_record.undo_log_bytes -= self.transaction.get_size::<UndoRecord>(id) + RECORD_OVERHEAD_BYTES;
+            self.depot_record.undo_log_bytes -= delete_count_effects(&mut self.transaction, id);
         } else if self.transaction.get::<Flag>(id).is_none() {
             self.undo_transfer(sequence)?;
         }
@@ -35,6 +53,11 @@ impl Executor<'_> {
 
     /// Makes the executing entry reversible. It must be the rule's last step.
     pub(super) fn append_undo_record(&mut self, record: &UndoRecord) {
+        if !self.document.effects.is_empty() {
+            let id = (self.depot, self.depot_record.next_sequence);
+            self.depot_record.undo_log_bytes +=
+                self.transaction.put(id, &self.document.effects) + RECORD_OVERHEAD_BYTES;
+        }
         self.put_undo_record(self.depot_record.next_sequence, record);
     }
 
@@ -55,13 +78,18 @@ impl Executor<'_> {
             }
             UndoRecord::Receive { item, parcel } => {
                 let parcels = self.apply_expiry_changes(sequence, item, &[parcel])?;
-                self.check_not_counted_by_released_rules(sequence, item, false)?;
-                self.check_not_counted(sequence, item, &parcels, false)?;
+                if self.has_frozen_rules() {
+                    self.check_not_counted_by_released_rules(sequence, item, false)?;
+                    self.check_not_counted(sequence, item, &parcels, false)?;
+                }
                 self.remove_parcels(item, &parcels, Cause::create_reversal(MovementKind::Receive))
             }
             UndoRecord::Count { item, parcels, is_surplus } => {
                 let parcels = self.apply_expiry_changes(sequence, item, &parcels)?;
-                self.undo_count(sequence, item, &parcels, is_surplus)
+                match self.has_frozen_rules() {
+                    true => self.undo_frozen_count(sequence, item, &parcels, is_surplus),
+                    false => self.undo_count(sequence, item, &parcels, is_surplus),
+                }
             }
             UndoRecord::ReplaceCard { old_card, new_card } => self.undo_replace_card(sequence, old_card, new_card),
             UndoRecord::CorrectExpiry { item, old_parcels, new_lot } => {
@@ -112,13 +140,17 @@ impl Executor<'_> {
                 break;
             }
             *log_bytes -= self.transaction.get_size::<UndoRecord>(id) + RECORD_OVERHEAD_BYTES;
+            *log_bytes -= get_charged_size(&self.transaction, id);
             *log_start = id.1;
             evicted_ids.push(id);
             if *log_bytes <= max_bytes - EVICTION_BYTES {
                 break;
             }
         }
-        evicted_ids.into_iter().for_each(|id| self.transaction.delete::<UndoRecord>(id));
+        for id in evicted_ids {
+            self.transaction.delete::<UndoRecord>(id);
+            delete_count_effects(&mut self.transaction, id);
+        }
     }
 
     fn restore_stock(
@@ -128,8 +160,10 @@ impl Executor<'_> {
         parcels: &[Parcel],
         kind: MovementKind,
     ) -> Result<(), Rejection> {
-        self.check_not_counted_by_released_rules(sequence, item, true)?;
-        self.check_not_counted(sequence, item, parcels, true)?;
+        if self.has_frozen_rules() {
+            self.check_not_counted_by_released_rules(sequence, item, true)?;
+            self.check_not_counted(sequence, item, parcels, true)?;
+        }
         let parcels = self.apply_expiry_changes(sequence, item, parcels)?;
         self.add_stock(item, &parcels, Cause::create_reversal(kind))
     }

@@ -77,7 +77,9 @@ impl Executor<'_> {
 
     pub(super) fn put_stock(&mut self, item: ItemIndex, stock: &Stock) {
         self.transaction.put((self.depot, item), stock);
-        self.record_levels(item, stock);
+        if self.has_frozen_rules() {
+            self.record_levels(item, stock);
+        }
     }
 
     /// Adds non-empty `parcels` to the depot's stock.
@@ -96,7 +98,12 @@ impl Executor<'_> {
     ) -> Result<(), Rejection> {
         let mut stock = self.get_stock(item);
         let previous_lot_count = stock.parcels.len();
-        self.record_lot_arrivals(item, parcels, &stock);
+        let mut parcels = parcels.to_vec();
+        if self.has_frozen_rules() {
+            self.record_lot_arrivals(item, &parcels, &stock);
+        } else {
+            parcels.retain(|parcel| !self.reclassify_if_counted(item, parcel, 1, cause));
+        }
         for mut parcel in parcels.iter().cloned() {
             // The first rule version gives all stock of a lot code the earlier of two expiry dates.
             if self.has_released_rules()
@@ -108,7 +115,7 @@ impl Executor<'_> {
             }
             merge_parcels(&mut stock.parcels, &[parcel]);
         }
-        self.record_parcels(item, parcels, 1, cause);
+        self.record_parcels(item, &parcels, 1, cause);
         if sum_quantities(&stock.parcels) > MAX_STOCK {
             return Err(Rejection::StockOverflow);
         }
@@ -153,7 +160,20 @@ impl Executor<'_> {
             self.transaction.roll_back();
             amount.quantity = self.sum_obtainable(lines, item, false);
         }
-        cause
+        self.name_unusable_lot(cause, lines)
+    }
+
+    /// Adds to an `InsufficientStock` in `cause` why a lot that the depot holds and one of `lines` allows is unusable.
+    pub(super) fn name_unusable_lot(&self, cause: Rejection, lines: &[Line]) -> Rejection {
+        let Rejection::InsufficientStock(available) = cause else { return cause };
+        let is_short = |line: &&Line| self.get_item(line.item).is_ok_and(|item| item.code == available.item);
+        let unusable_lot = lines.iter().filter(is_short).filter(|line| line.lot.is_none()).find_map(|line| {
+            self.get_stock(line.item).parcels.iter().find_map(|parcel| self.check_usable(line.item, parcel).err())
+        });
+        match unusable_lot.filter(|_| self.has_version_4_rules()) {
+            Some(cause) => Rejection::UnusableStock { available, cause: Box::new(cause) },
+            None => Rejection::InsufficientStock(available),
+        }
     }
 
     /// Removes the goods of a late issue: from the lots that were usable on `date`, and then from any.
@@ -161,10 +181,12 @@ impl Executor<'_> {
         let parcels = self.take_stock(line, MovementKind::LateIssue.into(), true, |executor, parcel| {
             executor.check_usable_on(line.item, parcel, date).is_ok()
         })?;
-        if line.lot.is_none() {
-            self.check_lot_order(line.item, &parcels, date)?;
+        if self.has_frozen_rules() {
+            if line.lot.is_none() {
+                self.check_lot_order(line.item, &parcels, date)?;
+            }
+            self.record_lot_withdrawals(line.item, &parcels, Some(date));
         }
-        self.record_lot_withdrawals(line.item, &parcels, Some(date));
         Ok(parcels)
     }
 
@@ -176,13 +198,44 @@ impl Executor<'_> {
         cause: Cause,
     ) -> Result<(), Rejection> {
         parcels.iter().try_for_each(|parcel| {
+            if self.reclassify_if_counted(item, parcel, -1, cause) {
+                return Ok(());
+            }
             let line = Line { item, quantity: parcel.quantity, lot: parcel.lot_code().cloned() };
-            self.take_stock(&line, cause, true, |_, held_parcel| held_parcel.lot == parcel.lot).map(drop)
+            self.draw_stock(&line, cause, true, |_, held_parcel| held_parcel.lot == parcel.lot).map(drop)
         })
     }
 
-    /// Removes `line` from the preferred parcels that it allows and then, if `takes_others`, from the rest of those.
+    /// As [`Self::draw_stock`], unless the last count already lacks the goods.
     fn take_stock(
+        &mut self,
+        line: &Line,
+        cause: Cause,
+        takes_others: bool,
+        is_preferred: impl Fn(&Self, &Parcel) -> bool,
+    ) -> Result<Vec<Parcel>, Rejection> {
+        if !self.may_be_counted(cause) {
+            return self.draw_stock(line, cause, takes_others, is_preferred);
+        }
+        self.forbid_lot_if_untracked(line)?;
+        let line @ Line { item, quantity, .. } = self.complete_lot(line, cause)?;
+        if line.lot.is_none() && self.get_item(item)?.is_lot_tracked {
+            // Goods that were counted would have needed their lot, so this only finds the questions.
+            let parcels = self.draw_stock(&line, cause, takes_others, is_preferred)?;
+            parcels.iter().for_each(|it| _ = self.decide_last_count(item, it.lot_code(), -(it.quantity as i64)));
+            return Ok(parcels);
+        }
+        if !self.decide_last_count(item, line.lot.as_ref(), -(quantity as i64)) {
+            return self.draw_stock(&line, cause, takes_others || line.lot.is_some(), is_preferred);
+        }
+        let lot = line.lot.map(|code| self.find_lot(item, &code).ok_or(Rejection::UnknownLot(code))).transpose()?;
+        let parcel = Parcel { lot, quantity };
+        self.reclassify_parcel(item, &parcel, -1, cause);
+        Ok(vec![parcel])
+    }
+
+    /// Removes `line` from the preferred parcels that it allows and then, if `takes_others`, from the rest of those.
+    fn draw_stock(
         &mut self,
         line: &Line,
         cause: Cause,
@@ -203,7 +256,9 @@ impl Executor<'_> {
             return Err(Rejection::InsufficientStock(Amount::new(available_quantity, self.get_item(line.item)?)));
         }
         self.record_parcels(line.item, &parcels, -1, cause);
-        if cause.is_reversal {
+        if self.has_version_4_rules() {
+            self.record_emptied_lots(line.item, &parcels, &stock);
+        } else if cause.is_reversal {
             self.cancel_lot_arrivals(line.item, &parcels);
         } else if cause.kind != MovementKind::LateIssue {
             self.record_lot_withdrawals(line.item, &parcels, None);
@@ -212,9 +267,10 @@ impl Executor<'_> {
         Ok(parcels)
     }
 
-    /// Checks that `parcel` is neither recalled nor expired, by the ledger's date or by the depot's own.
+    /// Checks that `parcel` is neither recalled nor expired, on the entry's date, or else by the ledger's and the depot's own.
     pub(super) fn check_usable(&self, item: ItemIndex, parcel: &Parcel) -> Result<(), Rejection> {
-        self.check_usable_on(item, parcel, self.globals.date.max(self.reported_date))
+        let date = self.document.timing.occurred_on.to_date();
+        self.check_usable_on(item, parcel, date.unwrap_or(self.globals.date.max(self.reported_date)))
     }
 
     fn check_usable_on(&self, item: ItemIndex, parcel: &Parcel, date: Date) -> Result<(), Rejection> {

@@ -9,7 +9,10 @@ use crate::{
     Amount, Line,
     MovementKind::{self, TransferIn, TransferOut, TransitLoss},
     ReasonCode, Rejection,
-    state::{Cargo, Destination, PrecedingCount, Settlement, Shipment, UndoRecord, WaybillRoute, sum_quantities},
+    state::{
+        Cargo, Destination, PrecedingCount, Settlement, Shipment, UndoRecord, WaybillFacts, WaybillRoute,
+        sum_quantities,
+    },
 };
 
 /// Bounds the state that one depot's unconfirmed transfers occupy. A waybill has one parcel for each item and lot on it.
@@ -42,7 +45,12 @@ impl Executor<'_> {
             cargos.push(Cargo { waybill: self.depot_record.next_sequence, item: line.item, parcels });
         }
         self.open_shipment(Shipment { receiver, reference, ..Shipment::default() }, &cargos)?;
-        self.record_preceding_count(&Shipment { receiver, sent_on: self.globals.date, ..Shipment::default() }, &cargos);
+        if self.has_frozen_rules() {
+            self.record_preceding_count(
+                &Shipment { receiver, sent_on: self.globals.date, ..Shipment::default() },
+                &cargos,
+            );
+        }
         Ok(())
     }
 
@@ -94,17 +102,22 @@ impl Executor<'_> {
         let (delivered, receiver) = (self.take_remainder(sender, number, &shipment, |_, _| true), shipment.receiver);
         let destination = if counterparty.is_some() {
             self.check_counterparty(sender)?;
-            if let Some(sequence) = self.find_counted_cargo(sender, shipment.sent_on, &delivered, false) {
+            self.record_turnaround(sender, &delivered, false);
+            if self.has_version_4_rules() {
+                self.remove_counted_loads(sender, &delivered)?;
+            } else if let Some(sequence) = self.find_counted_cargo(sender, shipment.sent_on, &delivered, false) {
                 return Err(Rejection::CorrectedByCount(sequence));
             }
-            self.record_turnaround(sender, &delivered, false);
             self.open_shipment(
                 Shipment { receiver: sender, return_of: Some(number), ..Shipment::default() },
                 &delivered,
             )?;
             Destination::ReturnWaybill
         } else {
-            self.cancel_arrivals(&shipment, &delivered, None)?;
+            match self.has_frozen_rules() {
+                true => self.cancel_arrivals(&shipment, &delivered, None)?,
+                false => self.cancel_loads(receiver, &delivered),
+            }
             self.restore_sent_stock(receiver, &delivered)?;
             Destination::SenderStock
         };
@@ -132,8 +145,12 @@ impl Executor<'_> {
                 .for_each(|cargo| shipment.ensure_line(cargo.item).returned_quantity += sum_quantities(&cargo.parcels));
             self.put_shipment(self.depot, number, &shipment);
         }
-        let preceding_count = self.transaction.get((self.depot, number));
-        self.cancel_arrivals(&shipment, &cargos, preceding_count.map(|PrecedingCount(sequence)| sequence))?;
+        if self.has_frozen_rules() {
+            let preceding_count = self.transaction.get((self.depot, number));
+            self.cancel_arrivals(&shipment, &cargos, preceding_count.map(|PrecedingCount(sequence)| sequence))?;
+        } else {
+            self.cancel_loads(shipment.receiver, &cargos);
+        }
         self.restore_sent_stock(shipment.receiver, &cargos)
     }
 
@@ -160,17 +177,25 @@ impl Executor<'_> {
             check_complete(sequence, &shipment, &self.take_remainder(self.depot, sequence, &shipment, |_, _| true))?;
             self.transaction.delete::<Shipment>((self.depot, sequence));
             self.record_turnaround(sender, delivered, true);
+            if self.has_version_4_rules() {
+                self.transaction.delete::<WaybillFacts>((self.depot, sequence));
+                self.restore_counted_loads(sequence)?;
+            }
         } else {
             let cause = match destination {
                 Destination::SenderStock => create_cause(TransferOut, receiver, self.has_version_3_rules()),
                 _ => create_cause(TransferIn, sender, true),
             };
             for Cargo { item, parcels, .. } in delivered {
-                self.check_not_counted(sequence, *item, parcels, false)?;
+                if self.has_frozen_rules() {
+                    self.check_not_counted(sequence, *item, parcels, false)?;
+                }
                 self.remove_parcels(*item, parcels, cause)?;
             }
-            if destination == Destination::SenderStock {
-                self.reopen_arrivals(receiver, delivered);
+            match destination {
+                Destination::SenderStock if self.has_frozen_rules() => self.reopen_arrivals(receiver, delivered),
+                Destination::SenderStock => self.reopen_loads(receiver, delivered),
+                Destination::ReceiverStock | Destination::ReturnWaybill => {}
             }
         }
         lost.iter().for_each(|cargo| {
@@ -235,7 +260,10 @@ impl Executor<'_> {
     fn open_shipment(&mut self, mut shipment: Shipment, cargos: &[Cargo]) -> Result<(), Rejection> {
         let (sender, number) = (self.depot, self.depot_record.next_sequence);
         shipment.sent_on = self.globals.date;
-        self.record_waybill_epoch();
+        match self.has_frozen_rules() {
+            true => self.record_waybill_epoch(),
+            false => self.record_waybill_facts(shipment.receiver),
+        }
         for Cargo { item, parcels, .. } in cargos {
             shipment.ensure_line(*item).sent_quantity += sum_quantities(parcels);
             let cargo = Cargo { waybill: number, item: *item, parcels: parcels.clone() };
@@ -272,6 +300,7 @@ impl Executor<'_> {
             if let Some(sequence) = self.get_shipment(sender, *waybill).and_then(|shipment| shipment.return_of) {
                 *parcels = self.apply_expiry_changes(sequence, *item, parcels)?;
             }
+            self.document.has_earlier_waybill = self.transaction.get_size::<WaybillFacts>((sender, *waybill)) == 0;
             self.add_stock(*item, parcels, create_cause(TransferIn, sender, false))?;
         }
         lost.iter().for_each(|cargo| {
@@ -286,7 +315,9 @@ impl Executor<'_> {
 
     fn restore_sent_stock(&mut self, receiver: NodeIndex, cargos: &[Cargo]) -> Result<(), Rejection> {
         cargos.iter().try_for_each(|Cargo { waybill, item, parcels }| {
-            self.check_not_counted(*waybill, *item, parcels, true)?;
+            if self.has_frozen_rules() {
+                self.check_not_counted(*waybill, *item, parcels, true)?;
+            }
             let parcels = self.apply_expiry_changes(*waybill, *item, parcels)?;
             self.add_stock(*item, &parcels, create_cause(TransferOut, receiver, true))
         })

@@ -39,7 +39,7 @@ impl Executor<'_> {
     }
 
     /// Households are converted when they are next written, so that this block is no slower than others.
-    fn migrate_released_state(&mut self) {
+    pub(super) fn migrate_released_state(&mut self) {
         self.settings = Arc::new(Settings::new(&self.globals));
         if self.rule_version >= 3 {
             self.transaction.put((), &ReleasedProposalCount(self.globals.next_nonce));

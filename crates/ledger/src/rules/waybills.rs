@@ -7,7 +7,7 @@ use crate::{
     Amount, ItemIndex, Line, Rejection,
     state::{
         Cargo, ClosedShipments, DepotRecord, Destination, Parcel, PrecedingCount, RetainedShipments, Route, Shipment,
-        UndoRecord, Waybill, WaybillRoute, merge_parcels, sum_quantities,
+        UndoRecord, Waybill, WaybillFacts, WaybillRoute, merge_parcels, sum_quantities,
     },
 };
 
@@ -88,6 +88,7 @@ impl Executor<'_> {
     fn delete_shipment(&mut self, sender: NodeIndex, number: u64) {
         self.transaction.delete::<Shipment>((sender, number));
         self.transaction.delete::<PrecedingCount>((sender, number));
+        self.transaction.delete::<WaybillFacts>((sender, number));
     }
 
     /// Returns the present state of a waybill of which an undo record has `saved_shipment`, if that is known.

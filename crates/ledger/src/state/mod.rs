@@ -4,6 +4,7 @@ mod counts;
 mod dates;
 mod history;
 mod household;
+mod last_counts;
 mod records;
 mod transaction;
 mod trie;
@@ -20,6 +21,7 @@ pub(crate) use self::{
     dates::DateRecord,
     history::*,
     household::*,
+    last_counts::*,
     records::*,
     transaction::Transaction,
     trie::{StreamDecoder, Trie},

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{
-    CancelledArrivals, CardRecord, ClearedUsages, CorrectedReport, CountHistory, DateHistory, DateJumps, DateRecord,
-    FormerActivity, ItemHistory, LastRestart, LotHistory, LotHistoryStart, PrecedingCount, Reassignment, RecallDates,
-    Record, RefundedRanges, ReplacementChange, ReplacementOrigin, SettingValue, UndoRecord, UpgradeRecord,
+    CancelledArrivals, CardRecord, ClearedUsages, CorrectedReport, CountEffects, CountHistory, CountRulesStart,
+    DateHistory, DateJumps, DateRecord, EmptiedLots, ExternalChanges, FormerActivity, ItemHistory, LastCounts,
+    LastRestart, LotHistory, LotHistoryStart, PrecedingCount, Reassignment, RecallDates, Record, RefundedRanges,
+    ReplacementChange, ReplacementOrigin, SettingValue, UndoRecord, UpgradeRecord, WaybillFacts,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -91,6 +92,12 @@ define_tables! {
     ClearedUsages: (CardNumber, u32),
     ReplacementChange: (CardNumber, u32),
     DateRecord: (),
+    CountRulesStart: (),
+    LastCounts: (NodeIndex, ItemIndex),
+    ExternalChanges: (NodeIndex, ItemIndex),
+    EmptiedLots: (NodeIndex, ItemIndex),
+    CountEffects: (NodeIndex, u64),
+    WaybillFacts: (NodeIndex, u64),
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.

@@ -105,13 +105,13 @@ fn late_issue_counts_in_the_period_of_its_date_even_over_the_limit() {
 }
 
 #[test]
-fn late_issue_takes_the_lot_that_was_usable_on_its_date() {
+fn late_issue_takes_its_lot_although_that_has_expired_since() {
     let mut fixture = Fixture::new();
     for (lot, expires_on) in [("A", "2027-03-01"), ("B", "2027-03-03"), ("C", "2028-01-01")] {
         fixture.assert_applied(0, create_lot_receive(lot, Some(expires_on)));
     }
     fixture.advance_date("2027-03-09");
-    fixture.assert_applied(0, json!({"kind": "late_issue", "item": "amoxicillin", "quantity": 4, "recipient": "clinic-1", "issued_on": "2027-03-02"}));
+    fixture.assert_applied(0, json!({"kind": "late_issue", "item": "amoxicillin", "lot": "B", "quantity": 4, "recipient": "clinic-1", "issued_on": "2027-03-02"}));
     assert_eq!(fixture.list_lots(0), ["A 10", "B 6", "C 10"]);
 }
 

@@ -1,586 +1,398 @@
-//! Counts that overlap with each other and with reversals.
+//! Late documents and reversals behind a count. Each depot starts with 100,000 kg of rice on 1 March.
 
 use serde_json::{Value, json};
-use slotledger_ledger::{CountConflict, DepotWeight, Entry};
+use slotledger_ledger::MovementKind;
 
-use crate::depot::Depot;
-use crate::fixture::{
-    Fixture, count_applied, create_issue, create_lot_receive, create_reverse, create_transfer, parse_date,
+use crate::{
+    fixture::{create_issue, create_lot_receive, create_reverse, create_transfer},
+    valley::{
+        Valley, create_count, create_late_issue, create_lot_count, create_movement, create_open_count, merge_fields,
+    },
 };
 
-fn create_count(quantity: u64, book_quantity: Option<u64>) -> Value {
-    json!({"kind": "count", "item": "rice", "quantity": quantity, "book_quantity": book_quantity})
+fn add_time(request: Value, occurred_on: &str) -> Value {
+    merge_fields(request, json!({"occurred_on": occurred_on}))
 }
 
-fn ignore_later_counts(mut request: Value) -> Value {
-    request["ignore_later_counts"] = true.into();
-    request
+/// Returns a request of each kind that takes `occurred_on`, with its change of the stock. Depot 1 has sent 500 kg.
+fn list_movements() -> [(Value, i64); 7] {
+    [
+        (create_movement(500), 500),
+        (json!({"kind": "confirm", "item": "rice", "quantity": 500, "counterparty": 1}), 500),
+        (
+            json!({"kind": "confirm", "lines": [{"item": "rice", "quantity": 500}], "counterparty": 1, "waybill": 0}),
+            500,
+        ),
+        (create_movement(-250), -250),
+        (create_transfer(250, 2), -250),
+        (json!({"kind": "issue", "item": "rice", "quantity": 250, "recipient": "clinic-1"}), -250),
+        (create_issue(7, 25), -25),
+    ]
 }
 
-/// Returns depot 0's rice after `requests`, from an opening stock of 100,000.
-fn compute_final_stock(requests: impl IntoIterator<Item = Value>) -> u64 {
-    let mut fixture = Fixture::new();
-    for request in requests {
-        fixture.assert_applied(0, request);
+/// Returns the valley on 3 March, after depot 0 has submitted `count` on 2 March.
+fn create_counted_valley(count: Value) -> Valley {
+    let mut valley = Valley::new();
+    valley.apply_request(1, create_transfer(500, 0));
+    valley.fixture.advance_days(1);
+    valley.apply_request(0, count);
+    valley.fixture.advance_days(1);
+    valley
+}
+
+#[test]
+fn count_asks_for_unbooked_documents_and_lists_the_open_waybills() {
+    let mut valley = Valley::new();
+    valley.apply_request(1, merge_fields(create_transfer(500, 0), json!({"reference": "WB-41"})));
+    valley.apply_request(0, create_transfer(5, 2));
+    let count = json!({"kind": "count", "item": "rice", "quantity": 99_000});
+    let question = valley.get_question(0, &count, "unbooked_documents");
+    assert!(question.text.ends_with("Not confirmed yet: waybill 0 (WB-41) from depot 1."), "{}", question.text);
+    assert_eq!(valley.list_answered_stocks(0, &count, "unbooked_documents"), [99_000; 2]);
+}
+
+#[test]
+fn date_decides_whatever_the_count_has_found_or_stated() {
+    for quantity in [100_000, 99_999, 100_200, 100_500, 150_000, 600] {
+        for count in [create_count(quantity), create_open_count(quantity)] {
+            let valley = create_counted_valley(count);
+            for (request, change) in list_movements() {
+                let stocks = ["2027-03-01", "2027-03-03", "now"]
+                    .map(|time| valley.compute_stock(0, add_time(request.clone(), time)));
+                let later_stock = quantity.strict_add_signed(change);
+                assert_eq!(stocks, [quantity, later_stock, later_stock], "{request}");
+                let stocks = valley.list_answered_stocks(0, &add_time(request, "2027-03-02"), "counted_goods");
+                assert_eq!(stocks, [quantity, later_stock]);
+            }
+            let stocks = ["2027-03-01", "2027-03-03"].map(|date| valley.compute_stock(0, create_late_issue(50, date)));
+            assert_eq!(stocks, [quantity, quantity - 50]);
+            let stocks = valley.list_answered_stocks(0, &create_late_issue(50, "2027-03-02"), "counted_goods");
+            assert_eq!(stocks, [quantity, quantity - 50]);
+        }
     }
-    fixture.get_stock(0, "rice")
 }
 
 #[test]
-fn later_count_from_the_same_book_quantity_holds() {
-    for (first_quantity, second_quantity) in [(99_990, 99_990), (9_999, 99_990), (100_060, 99_000), (99_990, 100_000)] {
-        let [first_count, second_count] =
-            [first_quantity, second_quantity].map(|quantity| create_count(quantity, Some(100_000)));
-        assert_eq!(compute_final_stock([first_count.clone(), second_count.clone()]), second_quantity);
-        let requests =
-            [first_count].into_iter().chain((0..100).map(|card| create_issue(card, 7))).chain([second_count]);
-        assert_eq!(compute_final_stock(requests), second_quantity - 700);
+fn undated_entry_asks_only_while_the_last_count_has_unbooked_documents() {
+    for (request, change) in list_movements() {
+        let (request, later_stock) = (add_time(request, "unknown"), 100_200u64.strict_add_signed(change));
+        let mut valley = create_counted_valley(create_open_count(100_200));
+        valley.fixture.advance_days(20);
+        assert_eq!(valley.list_answered_stocks(0, &request, "counted_goods"), [100_200, later_stock]);
+        valley.apply_request(0, create_count(100_200));
+        assert_eq!(valley.compute_stock(0, request.clone()), later_stock);
+        assert_eq!(valley.compute_stock(0, merge_fields(request, json!({"is_counted": true}))), 100_200);
     }
+    assert_eq!(create_counted_valley(create_open_count(100_200)).compute_stock(0, create_issue(1, 5)), 100_195);
 }
 
 #[test]
-fn two_devices_that_read_the_book_at_different_times_apply_one_shortage() {
-    let [early_count, late_count] = [create_count(99_990, Some(100_000)), create_count(99_940, Some(99_950))];
-    assert_eq!(compute_final_stock([create_issue(1, 50), early_count.clone(), late_count.clone()]), 99_940);
-    assert_eq!(compute_final_stock([create_issue(1, 50), late_count, early_count]), 99_940);
-}
-
-#[test]
-fn book_quantity_that_was_read_after_a_count_keeps_that_count() {
-    let (count, receive) =
-        (create_count(99_990, Some(100_000)), json!({"kind": "receive", "item": "rice", "quantity": 10}));
-    assert_eq!(compute_final_stock([count.clone(), receive, create_issue(1, 5), count.clone()]), 99_985);
-    assert_eq!(
-        compute_final_stock([count, create_issue(1, 5), create_issue(2, 5), create_count(99_984, Some(99_985))]),
-        99_979
+fn date_wins_over_is_counted_but_not_over_ignore_later_counts() {
+    let valley = create_counted_valley(create_open_count(99_950));
+    for (date, fields, expected_stock) in [
+        ("2027-03-01", json!({"is_counted": false}), 99_950),
+        ("2027-03-03", json!({"is_counted": true}), 99_900),
+        ("2027-03-01", json!({"ignore_later_counts": true}), 99_900),
+        ("2027-03-02", json!({"ignore_later_counts": true}), 99_900),
+        ("2027-03-02", json!({"after_sequence": 1}), 99_900),
+    ] {
+        assert_eq!(valley.compute_stock(0, merge_fields(create_late_issue(50, date), fields)), expected_stock);
+    }
+    valley.get_question(
+        0,
+        &merge_fields(create_late_issue(50, "2027-03-02"), json!({"after_sequence": 0})),
+        "counted_goods",
     );
 }
 
 #[test]
-fn reversal_across_any_count_difference_needs_ignore_later_counts() {
-    let receive = json!({"kind": "receive", "item": "rice", "quantity": 900});
-    for (request, change) in [(create_transfer(500, 1), -500), (create_issue(1, 50), -50), (receive, 900)] {
-        for difference in [-400, -2, 2, 400] {
-            let (mut fixture, quantity) = (Fixture::new(), 100_000u64.strict_add_signed(change + difference));
-            fixture.assert_applied(0, request.clone());
-            fixture.assert_applied(0, create_count(quantity, None));
-            assert!(
-                fixture.assert_rejected(0, create_reverse(0), "corrected_by_count").contains("ignore_later_counts")
-            );
-            fixture.assert_applied(0, ignore_later_counts(create_reverse(0)));
-            assert_eq!(fixture.get_stock(0, "rice"), quantity.strict_add_signed(-change));
-        }
+fn reclassified_entry_changes_allowances_waybills_and_movements_but_not_the_stock() {
+    let mut valley = create_counted_valley(create_count(0));
+    valley.apply_request(0, create_late_issue(50, "2027-03-01"));
+    assert_eq!(valley.fixture.get_rice_allowance(1).used, 50);
+    valley.apply_request(0, add_time(create_transfer(300, 2), "2027-03-01"));
+    valley.apply_request(2, json!({"kind": "confirm", "item": "rice", "quantity": 300, "counterparty": 0}));
+    let receipt = json!({"occurred_on": "2027-03-01", "supplier": " WFP ", "reference": "DN-7"});
+    let entry = valley.prepare_entry(0, &merge_fields(create_movement(1000), receipt)).unwrap();
+    let description = json!(valley.fixture.ledger.describe_entry(&entry));
+    assert_eq!(
+        description,
+        merge_fields(
+            create_movement(1000),
+            json!({"occurred_on": "2027-03-01", "supplier": "WFP", "reference": "DN-7"})
+        )
+    );
+    assert_eq!(entry.get_occurred_on(), Some(valley.fixture.get_date(0)));
+    valley.queue_entry(0, entry);
+    let movements = Vec::from_iter(valley.commit_queue(0).movements.into_iter().map(|it| (it.kind, it.quantity)));
+    assert_eq!(movements, [(MovementKind::Receive, 1000), (MovementKind::CountAdjustment, -1000)]);
+    assert_eq!([0, 2].map(|depot| valley.get_rice(depot)), [0, 100_300]);
+}
+
+#[test]
+fn receipt_that_a_count_has_seen_keeps_the_issues_since() {
+    let mut valley = create_counted_valley(create_open_count(101_000));
+    valley.apply_request(0, create_issue(1, 20));
+    assert_eq!(valley.list_answered_stocks(0, &create_movement(1000), "counted_goods"), [100_980, 101_980]);
+}
+
+#[test]
+fn future_date_is_refused_and_an_earlier_ration_period_is_rejected() {
+    let mut valley = Valley::new();
+    assert_eq!(valley.get_refusal(0, &add_time(create_movement(5), "2027-03-02")), "future_date");
+    assert_eq!(
+        valley.get_refusal(0, &merge_fields(create_count(5), json!({"counted_on": "2027-03-02"}))),
+        "future_date"
+    );
+    valley.fixture.advance_days(31);
+    valley.queue_request(0, add_time(create_issue(1, 5), "2027-03-02"));
+    assert_eq!(valley.commit_last_entry(0), "earlier_period");
+}
+
+#[test]
+fn pending_count_is_ordered_like_a_committed_one() {
+    let mut valley = Valley::new();
+    valley.fixture.advance_days(1);
+    valley.queue_request(0, create_open_count(99_990));
+    assert_eq!(valley.compute_stock(0, create_late_issue(10, "2027-03-01")), 99_990);
+    assert_eq!(valley.list_answered_stocks(0, &create_movement(-10), "counted_goods"), [99_990, 99_980]);
+    valley.queue_request(0, create_reverse(1));
+    assert_eq!(valley.compute_stock(0, create_movement(-10)), 99_990);
+}
+
+#[test]
+fn count_that_waits_across_midnight_may_be_of_either_date() {
+    let mut valley = Valley::new();
+    valley.queue_request(0, create_count(99_980));
+    valley.fixture.advance_days(1);
+    valley.commit_queue(0);
+    for date in ["2027-03-01", "2027-03-02"] {
+        assert_eq!(valley.list_answered_stocks(0, &create_late_issue(20, date), "counted_goods"), [99_980, 99_960]);
     }
 }
 
 #[test]
-fn return_across_any_count_difference_needs_ignore_later_counts() {
-    let request = json!({"kind": "return", "waybill": 0});
-    for quantity in [99_498, 99_502] {
-        let mut fixture = Fixture::new();
-        fixture.assert_applied(0, create_transfer(500, 1));
-        fixture.assert_applied(0, create_count(quantity, None));
-        fixture.assert_rejected(0, request.clone(), "corrected_by_count");
-        fixture.assert_applied(0, ignore_later_counts(request.clone()));
-        assert_eq!(fixture.get_stock(0, "rice"), quantity + 500);
-    }
+fn count_takes_the_ledgers_date_and_follows_its_correction() {
+    let mut valley = Valley::new();
+    valley.fixture.report_date(0..1, "2027-05-01");
+    valley.apply_request(0, create_count(99_990));
+    valley.fixture.advance_days(2);
+    assert_eq!(valley.compute_stock(0, create_late_issue(10, "2027-03-02")), 99_980);
+
+    let mut valley = Valley::new();
+    valley.fixture.set_day(60);
+    valley.apply_request(0, create_count(99_990));
+    valley.fixture.set_day(1);
+    valley.fixture.report_day(1);
+    valley.fixture.advance_days(2);
+    valley.get_question(0, &create_late_issue(20, "2027-03-02"), "counted_goods");
+    assert_eq!(valley.compute_stock(0, create_late_issue(20, "2027-03-03")), 99_970);
 }
 
 #[test]
-fn reason_code_of_a_count_does_not_show_that_it_excludes_an_entry() {
-    // The goods of each entry are on the shelf, and the count has found them.
-    for (request, correction) in
-        [(create_issue(1, 10), create_reverse(0)), (create_transfer(10, 1), json!({"kind": "return", "waybill": 0}))]
+fn lines_with_different_counts_are_answered_one_by_one() {
+    let mut valley = Valley::new();
+    let lines = json!(["rice", "beans", "diesel"].map(|item| json!({"item": item, "quantity": 100})));
+    let old_stocks = ["rice", "beans", "diesel"].map(|item| valley.fixture.get_stock(0, item));
+    valley.apply_request(1, json!({"kind": "transfer", "lines": lines, "counterparty": 0}));
+    for (item, quantity, is_open) in
+        [("rice", old_stocks[0] + 100, true), ("beans", old_stocks[1], true), ("diesel", old_stocks[2], false)]
     {
-        let mut fixture = Fixture::new();
-        fixture.assert_applied(0, request);
-        fixture
-            .assert_applied(0, json!({"kind": "count", "item": "rice", "quantity": 100_000, "reason_code": "found"}));
-        fixture.assert_rejected(0, correction, "corrected_by_count");
+        valley.apply_request(
+            0,
+            json!({"kind": "count", "item": item, "quantity": quantity, "has_unbooked_documents": is_open}),
+        );
+    }
+    let confirmation = json!({"kind": "confirm", "lines": lines, "counterparty": 1, "waybill": 0});
+    let question = valley.get_question(0, &confirmation, "counted_goods");
+    assert!(
+        question.text.contains("count 0 of 1 March") && question.text.contains("count 1 of 1 March"),
+        "{question:?}"
+    );
+    assert!(!question.text.to_lowercase().contains("diesel"), "{}", question.text);
+    // All were counted; or the rice was, and then the beans were not.
+    for (answer_indexes, changes) in [(&[0][..], [100, 0, 100]), (&[2, 1], [100, 100, 100]), (&[3, 0], [200, 0, 100])] {
+        let (mut valley, mut request) = (valley.clone(), confirmation.clone());
+        for &index in answer_indexes {
+            request = valley.add_answer(0, request, "counted_goods", index);
+        }
+        valley.apply_request(0, request);
+        let stocks = ["rice", "beans", "diesel"].map(|item| valley.fixture.get_stock(0, item));
+        assert_eq!([0, 1, 2].map(|index| stocks[index] - old_stocks[index]), changes);
     }
 }
 
 #[test]
-fn reversal_that_ignores_later_counts_needs_rule_version_3() {
-    let (mut fixture, request) = (Fixture::with_rule_version(2), ignore_later_counts(create_reverse(0)));
-    fixture.assert_applied(0, create_issue(1, 50));
-    assert!(fixture.ledger.resolve_request(&serde_json::from_value(request.clone()).unwrap()).is_err());
-    let execution = fixture.commit_entries([(0, Fixture::new().resolve_request(request).decode())]);
-    assert_eq!(execution.outcomes[0].rejection().map(|rejection| rejection.code()), Some("newer_rules_required"));
+fn reversal_asks_behind_every_count_of_its_goods() {
+    for (request, change) in [(create_transfer(500, 1), -500), (create_issue(1, 50), -50), (create_movement(900), 900)]
+    {
+        // A matching count may hide two errors that cancel.
+        for difference in [-400, -1, 0, 2, 400] {
+            let (mut valley, quantity) = (Valley::new(), 100_000u64.strict_add_signed(change + difference));
+            valley.apply_request(0, request.clone());
+            valley.apply_request(0, merge_fields(create_count(quantity), json!({"reason_code": "found"})));
+            let stocks = [quantity, quantity.strict_add_signed(-change)];
+            assert_eq!(valley.list_answered_stocks(0, &create_reverse(0), "counted_reversal"), stocks);
+            assert_eq!(
+                valley.compute_stock(0, merge_fields(create_reverse(0), json!({"ignore_later_counts": true}))),
+                stocks[1]
+            );
+        }
+    }
 }
 
 #[test]
-fn evicted_count_and_count_of_an_earlier_rule_version_block_a_reversal() {
-    for mut fixture in [Fixture::with_released_rules(), Fixture::with_rule_version(2), Fixture::new()] {
-        let transfer = fixture.assert_applied(0, create_transfer(500, 1));
-        fixture.assert_applied(0, create_count(100_000, None));
-        for _ in 0..if fixture.ledger.rule_version() > 1 { 4 } else { 0 } {
-            let mistake = fixture.assert_applied(0, create_count(10_000, None));
-            fixture.assert_applied(0, create_reverse(mistake));
-        }
-        fixture.announce_latest_rules();
-        let today = fixture.ledger.date();
-        for _ in 0..2 {
-            fixture.assert_rejected(0, create_reverse(transfer), "corrected_by_count");
-            fixture.assert_rejected(0, json!({"kind": "return", "waybill": transfer}), "corrected_by_count");
-            assert!(find_conflict(&fixture, &[], create_late_issue(20, &today.to_string())).is_some());
-            assert_eq!(find_conflict(&fixture, &[], create_late_issue(20, &today.add_days(1).to_string())), None);
-            // The first movement under version 3 converts the log.
-            let later_transfer = fixture.assert_applied(0, create_transfer(5, 1));
-            fixture.assert_applied(0, create_reverse(later_transfer));
-        }
+fn senders_return_asks_behind_a_count_of_its_waybill_unless_its_date_decides() {
+    let request = json!({"kind": "return", "waybill": 0});
+    for quantity in [99_498, 99_500, 100_000] {
+        let mut valley = Valley::new();
+        valley.apply_request(0, create_transfer(500, 1));
+        valley.apply_request(1, json!({"kind": "confirm", "item": "rice", "quantity": 98, "counterparty": 0}));
+        valley.fixture.advance_days(1);
+        valley.apply_request(0, create_count(quantity));
+        assert_eq!(valley.list_answered_stocks(0, &request, "counted_reversal"), [quantity, quantity + 402]);
+        let stocks = ["2027-03-01", "now"].map(|time| valley.compute_stock(0, add_time(request.clone(), time)));
+        assert_eq!(stocks, [quantity, quantity + 402]);
+    }
+}
+
+#[test]
+fn reversal_of_a_later_entry_or_of_another_lot_needs_no_answer() {
+    let mut valley = Valley::new();
+    valley.apply_request(0, create_open_count(99_000));
+    let issue = valley.apply_request(0, create_issue(1, 50));
+    assert_eq!(valley.compute_stock(0, create_reverse(issue)), 99_000);
+    assert_eq!(valley.compute_stock(0, merge_fields(create_reverse(issue), json!({"is_counted": true}))), 99_000);
+
+    valley.apply_request(0, create_lot_receive("A", Some("2028-01-01")));
+    let transfer =
+        valley.apply_request(0, json!({"kind": "transfer", "item": "amoxicillin", "quantity": 5, "counterparty": 1}));
+    (0..50).for_each(|_| _ = valley.apply_request(0, create_lot_count("B", 5, true)));
+    valley.apply_request(0, create_reverse(transfer));
+    assert_eq!(valley.fixture.list_lots(0), ["A 10", "B 5"]);
+}
+
+#[test]
+fn reversal_of_a_reclassified_entry_asks_too() {
+    for request in [create_late_issue(50, "2027-03-01"), add_time(create_transfer(50, 2), "2027-03-01")] {
+        let mut valley = create_counted_valley(create_count(99_950));
+        let sequence = valley.apply_request(0, request);
+        assert_eq!(valley.list_answered_stocks(0, &create_reverse(sequence), "counted_reversal"), [99_950, 100_000]);
     }
 }
 
 #[test]
 fn counts_of_other_lots_evict_no_evidence() {
-    let mut fixture = Fixture::new();
-    let count = |lot: &str, quantity| json!({"kind": "count", "item": "amoxicillin", "lot": lot, "quantity": quantity, "expires_on": "2028-01-01"});
-    let receive = fixture.assert_applied(0, create_lot_receive("A", Some("2028-01-01")));
-    fixture.assert_applied(0, count("A", 12));
-    for index in 0..70 {
-        for quantity in [5, 0] {
-            fixture.assert_applied(0, count(&format!("B{index}"), quantity));
-        }
-        fixture.assert_rejected(0, create_reverse(receive), "corrected_by_count");
+    let mut valley = Valley::new();
+    let receipts = ["A", "B"].map(|lot| valley.apply_request(0, create_lot_receive(lot, Some("2029-01-01"))));
+    valley.apply_request(0, create_lot_count("A", 12, false));
+    valley.apply_request(0, create_lot_count("B", 0, false));
+    for index in 0..120 {
+        [5, 0]
+            .into_iter()
+            .for_each(|quantity| _ = valley.apply_request(0, create_lot_count(&format!("C{index}"), quantity, false)));
+        receipts
+            .into_iter()
+            .for_each(|sequence| _ = valley.get_question(0, &create_reverse(sequence), "counted_reversal"));
     }
 }
 
 #[test]
-fn count_that_a_later_one_has_confirmed_is_reversed_after_it() {
-    for (rule_version, book_quantity) in [(2, None), (2, Some(100_000)), (3, None), (3, Some(100_000))] {
-        let mut fixture = Fixture::with_rule_version(rule_version);
-        let [first_count, second_count] =
-            [(); 2].map(|()| fixture.assert_applied(0, create_count(99_900, book_quantity)));
-        fixture.announce_latest_rules();
-        fixture.assert_rejected(0, create_reverse(first_count), "corrected_by_count");
-        fixture.assert_applied(0, create_reverse(second_count));
-        fixture.assert_applied(0, create_reverse(first_count));
-        assert_eq!(fixture.get_stock(0, "rice"), 100_000);
+fn counts_that_are_reversed_in_turn_restore_the_earlier_ones() {
+    let mut valley = Valley::new();
+    let issue = valley.apply_request(0, create_issue(1, 10));
+    let counts = Vec::from_iter((0..20).map(|index| valley.apply_request(0, create_count(99_900 - index))));
+    for count in counts.into_iter().rev() {
+        valley.get_question(0, &create_reverse(issue), "counted_reversal");
+        valley.apply_request(0, create_reverse(count));
+    }
+    assert_eq!(valley.compute_stock(0, create_late_issue(10, "2027-03-01")), 99_980);
+    assert_eq!(valley.compute_stock(0, create_reverse(issue)), 100_000);
+}
+
+#[test]
+fn reversal_of_a_replaced_count_keeps_the_stock_of_the_later_one() {
+    for (first_quantity, later_quantity) in [(99_900, 99_900), (9_990, 99_900), (100_000, 99_900)] {
+        let mut valley = Valley::new();
+        let counts = [first_quantity, later_quantity].map(|quantity| valley.apply_request(0, create_count(quantity)));
+        valley.apply_request(0, create_reverse(counts[0]));
+        assert_eq!(valley.get_rice(0), later_quantity);
+        valley.queue_request(0, create_reverse(counts[1]));
+        assert_eq!(valley.commit_last_entry(0), "irreversible_count");
     }
 }
 
 #[test]
-fn matching_count_or_another_lot_does_not_block_a_reversal() {
-    for count_total in [1, 50] {
-        let counts = vec![create_count(99_950, None); count_total];
-        let requests = [create_issue(1, 50)].into_iter().chain(counts).chain([create_reverse(0)]);
-        assert_eq!(compute_final_stock(requests), 100_000);
-    }
-    let mut fixture = Fixture::new();
-    fixture.assert_applied(0, create_lot_receive("A", Some("2028-01-01")));
-    let transfer =
-        fixture.assert_applied(0, json!({"kind": "transfer", "item": "amoxicillin", "quantity": 5, "counterparty": 1}));
-    fixture.assert_applied(
-        0,
-        json!({"kind": "count", "item": "amoxicillin", "quantity": 5, "lot": "B", "expires_on": "2029-01-01"}),
-    );
-    for _ in 0..50 {
-        fixture.assert_applied(0, json!({"kind": "count", "item": "amoxicillin", "quantity": 5, "lot": "B"}));
-    }
-    fixture.assert_applied(0, create_reverse(transfer));
-    assert_eq!(fixture.list_lots(0), ["A 10", "B 5"]);
+fn count_is_irreversible_once_an_entry_rests_on_it() {
+    let mut valley = create_counted_valley(create_count(99_950));
+    let count = valley.fixture.ledger.get_next_sequence(0) - 2;
+    assert_eq!(valley.compute_stock(0, create_reverse(count)), 100_000);
+    valley.apply_request(0, create_late_issue(50, "2027-03-01"));
+    valley.queue_request(0, create_reverse(count));
+    assert_eq!((valley.commit_last_entry(0), valley.get_rice(0)), ("irreversible_count", 99_950));
 }
 
 #[test]
-#[should_panic(expected = "known bug: a matching count of another lot blocks a reversal")]
-fn matching_count_of_another_lot_under_rule_version_2_does_not_block_the_reversal_of_a_count() {
-    let mut fixture = Fixture::with_rule_version(2);
-    let [mistake, _] = [("A", 1), ("B", 10)].map(|(lot, quantity)| {
-        fixture.assert_applied(0, create_lot_receive(lot, Some("2028-01-01")));
-        fixture.assert_applied(0, json!({"kind": "count", "item": "amoxicillin", "quantity": quantity, "lot": lot}))
-    });
-    fixture.announce_latest_rules();
-    let execution = fixture.submit_request(0, create_reverse(mistake));
-    assert!(execution.outcomes[0].rejection().is_none_or(|rejection| rejection.code() == "corrected_by_count"));
-    assert!(execution.outcomes[0].is_applied(), "known bug: a matching count of another lot blocks a reversal");
+fn entry_that_needs_an_answer_in_its_block_is_rejected_and_leaves_no_trace() {
+    let mut valley = Valley::new();
+    valley.apply_request(0, create_open_count(99_950));
+    valley.fixture.assert_rejected(0, create_late_issue(50, "2027-03-01"), "answer_required");
+    valley.fixture.assert_rejected(0, create_transfer(50, 1), "answer_required");
+    assert_eq!(valley.fixture.get_rice_allowance(1).used, 0);
+    assert_eq!(valley.compute_stock(0, create_reverse(0)), 100_000);
 }
 
 #[test]
-fn count_that_corrected_an_entry_is_reversed_before_it() {
-    let mut fixture = Fixture::new();
-    let transfer = fixture.assert_applied(0, create_transfer(500, 1));
-    let count = fixture.assert_applied(0, create_count(99_998, None));
-    fixture.assert_rejected(0, create_reverse(transfer), "corrected_by_count");
-    fixture.assert_applied(0, create_reverse(count));
-    fixture.assert_applied(0, create_reverse(transfer));
-    assert_eq!((fixture.get_stock(0, "rice"), fixture.ledger.get_transfers(None).len()), (100_000, 0));
-    assert_eq!(fixture.ledger.get_reversing_sequence(0, transfer), Some(4));
-}
-
-#[test]
-fn first_count_after_a_stock_move_needs_a_book_quantity_to_undo_it() {
-    // The depot, its stock after the move, and a count from before the move.
-    for (depot, stock, old_quantity) in [(6, 0, 99_990), (0, 200_000, 99_990)] {
-        let mut fixture = Fixture::new();
-        fixture.assert_applied(depot, create_count(100_000, None));
-        let weight = fixture.ledger.committee().get_weight(6);
-        fixture.suspend_depots(&[6]).unwrap();
-        fixture.apply_operation(json!({"move_stock": {"from": 6, "to": 0}}));
-        fixture.resume_depots(&[DepotWeight { depot: 6, weight }]).unwrap();
-        // A count from the former stock does not show that the depot has seen the move.
-        fixture.assert_applied(depot, create_count(100_000, Some(100_000)));
-        for quantity in [old_quantity, 10] {
-            fixture.assert_rejected(depot, create_count(quantity, None), "stock_moved");
-        }
-        let ledger = fixture.ledger.clone();
-        for counts in [
-            vec![create_count(old_quantity, Some(stock))],
-            vec![create_count(stock + 10, Some(stock)), create_count(old_quantity, None)],
-            vec![create_count(stock.saturating_sub(10), None), create_count(old_quantity, None)],
-        ] {
-            fixture.ledger = ledger.clone();
-            counts.into_iter().for_each(|count| _ = fixture.assert_applied(depot, count));
-            assert_eq!(fixture.get_stock(depot, "rice"), old_quantity);
-        }
+fn lot_that_is_new_to_the_depot_is_counted_before_its_documents() {
+    let mut valley = Valley::new();
+    valley.apply_request(0, create_lot_count("A", 10, true));
+    valley.apply_request(0, create_lot_count("B", 0, true));
+    let write_off = json!({"kind": "write_off", "item": "amoxicillin", "lot": "B", "quantity": 10});
+    for request in [write_off, create_lot_receive("A", None), create_lot_receive("B", Some("2029-01-01"))] {
+        valley.apply_request(0, valley.add_answer(0, request, "counted_goods", 0));
+        assert_eq!(valley.fixture.list_lots(0), ["A 10"]);
     }
 }
 
 #[test]
 fn count_never_ignores_its_expiry_date() {
-    let mut fixture = Fixture::new();
-    fixture.assert_applied(0, create_lot_receive("A", Some("2028-01-01")));
-    let count = json!({"kind": "count", "item": "amoxicillin", "quantity": 9, "lot": "A", "expires_on": "2029-01-01"});
-    fixture.assert_rejected(0, count, "expiry_mismatch");
-    fixture.assert_rejected(
-        0,
-        json!({"kind": "count", "item": "rice", "quantity": 9, "expires_on": "2029-01-01"}),
-        "lot_not_tracked",
-    );
+    let mut valley = Valley::new();
+    valley.apply_request(0, create_lot_receive("A", Some("2028-01-01")));
+    valley.queue_request(0, create_lot_count("A", 9, false));
+    assert_eq!(valley.commit_last_entry(0), "expiry_mismatch");
+    valley.queue_request(0, merge_fields(create_count(9), json!({"expires_on": "2029-01-01"})));
+    assert_eq!(valley.commit_last_entry(0), "lot_not_tracked");
 }
 
 #[test]
 fn count_cannot_name_one_of_two_expiry_dates() {
-    let mut fixture = Fixture::new();
-    fixture.assert_applied(0, create_lot_receive("A", Some("2028-01-01")));
-    fixture.assert_applied(1, create_lot_receive("A", Some("2029-01-01")));
-    fixture.assert_applied(1, json!({"kind": "transfer", "item": "amoxicillin", "quantity": 10, "counterparty": 0}));
-    fixture.assert_applied(0, json!({"kind": "confirm", "item": "amoxicillin", "quantity": 10, "counterparty": 1}));
-    let mut count =
-        json!({"kind": "count", "item": "amoxicillin", "quantity": 9, "lot": "A", "expires_on": "2029-01-01"});
-    fixture.assert_rejected(0, count.clone(), "several_expiry_dates");
-    (count["quantity"], count["expires_on"]) = (19.into(), Value::Null);
-    fixture.assert_applied(0, count);
-    assert_eq!(fixture.list_lots(0), ["A 9", "A 10"]);
-}
-
-fn create_late_issue(quantity: u64, issued_on: &str) -> Value {
-    json!({"kind": "late_issue", "item": "rice", "quantity": quantity, "household": 1, "issued_on": issued_on})
-}
-
-/// Returns the sequence number of the count for which depot 0 refuses `request` after `pending_requests`.
-pub fn find_conflict(fixture: &Fixture, pending_requests: &[Value], request: Value) -> Option<u64> {
-    let depot = Depot::from(Fixture { genesis: fixture.genesis.clone(), ledger: fixture.ledger.clone() });
-    depot.check_request(pending_requests, &request, 0).err().map(get_count_sequence)
-}
-
-/// Returns the sequence number of the count that `conflict` names.
-pub fn get_count_sequence(conflict: CountConflict) -> u64 {
-    let (CountConflict::CountedGoods { sequence, .. }
-    | CountConflict::CountedArrival { sequence, .. }
-    | CountConflict::OutdatedBookQuantity { sequence, .. }
-    | CountConflict::AmbiguousBookQuantity { sequence, .. }) = conflict
-    else {
-        panic!("{conflict:?} names no count")
-    };
-    sequence
+    let mut valley = Valley::new();
+    valley.apply_request(0, create_lot_receive("A", Some("2028-01-01")));
+    valley.apply_request(1, create_lot_receive("A", Some("2029-01-01")));
+    valley.apply_request(1, json!({"kind": "transfer", "item": "amoxicillin", "quantity": 10, "counterparty": 0}));
+    valley.apply_request(0, json!({"kind": "confirm", "item": "amoxicillin", "quantity": 10, "counterparty": 1}));
+    valley.queue_request(0, create_lot_count("A", 9, false));
+    assert_eq!(valley.commit_last_entry(0), "several_expiry_dates");
+    valley.apply_request(0, merge_fields(create_lot_count("A", 19, false), json!({"expires_on": null})));
+    assert_eq!(valley.fixture.list_lots(0), ["A 9", "A 10"]);
 }
 
 #[test]
-fn late_issue_conflicts_with_a_shortage_of_its_date_or_later() {
-    let mut fixture = Fixture::new();
-    fixture.advance_days(1);
-    let count = fixture.assert_applied(0, create_count(99_990, None));
-    fixture.advance_days(1);
-    for (quantity, issued_on, expected) in [
-        (10, "2027-03-01", Some(count)),
-        (1, "2027-03-01", Some(count)),
-        (19, "2027-03-02", Some(count)),
-        (20, "2027-03-01", Some(count)),
-        (5000, "2027-03-02", Some(count)),
-        (10, "2027-03-03", None),
+fn facts_cost_bytes_only_on_late_entries_and_counts() {
+    let mut valley = create_counted_valley(create_open_count(99_000));
+    let sheet = valley.open_sheet(0);
+    valley.apply_request(0, create_issue(1, 5));
+    for (request, expected_size) in [
+        (create_issue(2, 5), 0),
+        (add_time(create_issue(2, 5), "now"), 0),
+        (add_time(create_movement(5), "now"), 1),
+        (add_time(create_movement(5), "2027-03-01"), 3),
+        (merge_fields(create_movement(5), json!({"occurred_on": "2027-03-02", "is_counted": true})), 4),
+        (create_count(98_990), 5),
+        (merge_fields(create_count(98_990), sheet), 9),
     ] {
-        assert_eq!(find_conflict(&fixture, &[], create_late_issue(quantity, issued_on)), expected, "{issued_on}");
+        let entry = valley.prepare_entry(0, &request).unwrap();
+        assert_eq!(entry.as_bytes().len() - entry.to_content().as_bytes().len(), expected_size, "{request}");
+        assert_eq!(entry.to_content(), valley.fixture.resolve_request(request).to_content());
     }
-    let late_issue = create_late_issue(10, "2027-03-02");
-    assert_eq!(find_conflict(&fixture, &[create_reverse(count)], late_issue.clone()), None);
-    fixture.assert_applied(0, create_reverse(count));
-    fixture.assert_applied(1, create_count(99_990, None));
-    assert_eq!(find_conflict(&fixture, &[], late_issue.clone()), None);
-    let todays_issue = create_late_issue(10, "2027-03-03");
-    let next_sequence = fixture.ledger.get_next_sequence(0);
-    assert_eq!(find_conflict(&fixture, &[create_count(100_010, None)], todays_issue.clone()), Some(next_sequence));
-    assert_eq!(find_conflict(&fixture, &[create_count(100_000, None)], todays_issue), None);
-    assert_eq!(find_conflict(&fixture, &[create_count(99_990, None)], late_issue), Some(next_sequence));
-}
-
-#[test]
-fn late_issue_conflicts_with_a_surplus_of_its_date_or_later() {
-    let mut fixture = Fixture::new();
-    fixture.advance_days(1);
-    let count = fixture.assert_applied(0, create_count(100_490, None));
-    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-01")), Some(count));
-    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-02")), Some(count));
-    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-03")), None);
-}
-
-#[test]
-fn late_issue_conflicts_with_a_matching_count_only_of_a_later_date() {
-    let mut fixture = Fixture::new();
-    fixture.advance_days(1);
-    let count = fixture.assert_applied(0, create_count(100_000, None));
-    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-01")), Some(count));
-    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-02")), None);
-}
-
-#[test]
-#[should_panic(expected = "known bug: reversal across a matching count")]
-fn reversal_keeps_the_stock_of_a_count_in_which_two_errors_cancelled() {
-    // The issue never happened, and 50 kg are lost, so the count matches.
-    let mut fixture = Fixture::new();
-    let issue = fixture.assert_applied(0, create_issue(1, 50));
-    fixture.assert_applied(0, create_count(99_950, None));
-    fixture.submit_request(0, create_reverse(issue));
-    assert_eq!(fixture.get_stock(0, "rice"), 99_950, "known bug: reversal across a matching count");
-}
-
-#[test]
-fn after_sequence_excludes_only_the_counts_up_to_it() {
-    let (mut fixture, mut late_issue) = (Fixture::new(), create_late_issue(10, "2027-03-01"));
-    late_issue["after_sequence"] = fixture.assert_applied(0, create_count(100_490, None)).into();
-    assert_eq!(find_conflict(&fixture, &[], late_issue.clone()), None);
-    assert_eq!(find_conflict(&fixture, &[create_count(100_480, None)], late_issue), Some(1));
-}
-
-#[test]
-fn late_issue_conflicts_with_a_count_while_the_ledgers_date_lags() {
-    let (mut fixture, count) = (Fixture::new(), create_count(99_980, None));
-    let late_issue = create_late_issue(20, "2027-03-02");
-    assert_eq!(find_conflict(&fixture, std::slice::from_ref(&count), late_issue.clone()), Some(0));
-    fixture.report_date(0..1, "2027-03-02");
-    let sequence = fixture.assert_applied(0, count);
-    fixture.advance_days(1);
-    assert_eq!(find_conflict(&fixture, &[], late_issue), Some(sequence));
-}
-
-#[test]
-fn count_between_a_restart_and_a_jump_of_the_date_may_be_of_the_new_date() {
-    for has_restarted in [false, true] {
-        let mut fixture = Fixture::new();
-        for boot_id in 0..=u64::from(has_restarted) {
-            fixture.commit_entries([(0, Entry::Boot { boot_id })]);
-        }
-        let count = fixture.assert_applied(0, create_count(99_990, None));
-        fixture.apply_operation(json!({"set_date": "2027-03-04"}));
-        assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-03")), has_restarted.then_some(count));
-        assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-05")), None);
-    }
-}
-
-#[test]
-fn count_follows_the_lag_since_a_power_cut_until_a_later_one() {
-    for (midnight_count, lag_days, has_later_power_cut) in [(0, 1, false), (1, 3, false), (1, 3, true)] {
-        let mut fixture = Fixture::new();
-        let restart_depots =
-            |fixture: &mut Fixture| _ = fixture.commit_entries((0..7).map(|depot| (depot, Entry::Boot { boot_id: 1 })));
-        (0..2).for_each(|_| restart_depots(&mut fixture));
-        fixture.advance_days(midnight_count);
-        let count = fixture.assert_applied(0, create_count(99_990, None));
-        if has_later_power_cut {
-            restart_depots(&mut fixture);
-        }
-        fixture.set_day(midnight_count + lag_days);
-        let late_issue = create_late_issue(10, &fixture.ledger.date().to_string());
-        assert_eq!(find_conflict(&fixture, &[], late_issue), (!has_later_power_cut).then_some(count));
-    }
-}
-
-#[test]
-fn count_follows_a_lag_of_one_day_that_more_than_f_clocks_correct() {
-    for (has_restarted, corrected_count, expected) in [(true, 3, true), (true, 2, false), (false, 7, false)] {
-        let mut fixture = Fixture::new();
-        if has_restarted {
-            fixture.restart_depots();
-        }
-        let count = fixture.assert_applied(0, create_count(99_990, None));
-        fixture.correct_clocks(0..corrected_count, 1);
-        fixture.report_day(1);
-        assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-02")), expected.then_some(count));
-        fixture.assert_applied(0, create_count(99_980, None));
-        fixture.report_day(2);
-        assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-03")), None);
-    }
-}
-
-#[test]
-fn count_keeps_its_date_if_the_clocks_are_corrected_every_morning() {
-    let mut fixture = Fixture::new();
-    for day_index in 1..4 {
-        fixture.restart_depots();
-        fixture.correct_clocks(0..7, day_index);
-        assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, &fixture.ledger.date().to_string())), None);
-        fixture.assert_applied(0, create_count(99_990 - u64::from(day_index), None));
-    }
-}
-
-#[test]
-fn corrected_report_needs_rule_version_3() {
-    let mut fixture = Fixture::with_rule_version(2);
-    let execution = fixture
-        .commit_entries((0..7).map(|depot| (depot, Entry::CorrectedCalendar { date: parse_date("2027-03-02") })));
-    assert_eq!((count_applied(&execution), fixture.ledger.date()), (0, fixture.get_date(0)));
-    fixture.correct_clocks(0..7, 1);
-    assert_eq!(fixture.ledger.date(), fixture.get_date(1));
-}
-
-#[test]
-#[should_panic(expected = "known bug: a lag that no clock shows")]
-fn count_follows_a_lag_that_ends_at_the_midnight_of_uncorrected_clocks() {
-    // The power was off for ten hours, so the count is made at 08:00 on 2 March, when the clocks show 22:00.
-    let mut fixture = Fixture::new();
-    fixture.restart_depots();
-    fixture.assert_applied(0, create_count(99_990, None));
-    fixture.report_day(1);
-    let conflict = find_conflict(&fixture, &[], create_late_issue(10, "2027-03-02"));
-    assert!(conflict.is_some(), "known bug: a lag that no clock shows");
-}
-
-#[test]
-#[should_panic(expected = "known bug: a lag under rule version 2")]
-fn count_follows_a_lag_that_was_corrected_before_the_upgrade() {
-    let mut fixture = Fixture::with_rule_version(2);
-    fixture.restart_depots();
-    fixture.assert_applied(0, create_count(99_990, None));
-    fixture.set_day(3);
-    fixture.announce_latest_rules();
-    let conflict = find_conflict(&fixture, &[], create_late_issue(10, "2027-03-03"));
-    assert!(conflict.is_some(), "known bug: a lag under rule version 2");
-}
-
-#[test]
-#[should_panic(expected = "known bug: late issue on the day of a matching count")]
-fn late_issue_conflicts_with_a_count_of_its_date_in_which_two_errors_cancelled() {
-    // 50 kg have left on paper, and the issue to card 2 never happened.
-    let mut fixture = Fixture::new();
-    fixture.assert_applied(0, create_issue(2, 50));
-    fixture.assert_applied(0, create_count(99_950, None));
-    let conflict = find_conflict(&fixture, &[], create_late_issue(50, "2027-03-01"));
-    assert!(conflict.is_some(), "known bug: late issue on the day of a matching count");
-}
-
-#[test]
-fn late_issue_conflicts_with_a_later_matching_count_of_rule_version_2_in_a_gap() {
-    // An issue on the day of the count bounds its date.
-    for (item, day_count, has_conflict) in [("rice", 1, true), ("rice", 0, false), ("diesel", 1, false)] {
-        let mut depot = Depot::from(Fixture::with_rule_version(2));
-        depot.fixture.advance_days(day_count);
-        depot.apply_request(json!({"kind": "count", "item": item, "quantity": depot.fixture.get_stock(0, item)}));
-        depot.apply_request(create_issue(7, 1));
-        depot.fixture.advance_days(2);
-        depot.fixture.announce_latest_rules();
-        for lost_count in 0..=2 {
-            let result = depot.check_request(&[], &create_late_issue(10, "2027-03-01"), lost_count);
-            assert_eq!(result.is_err(), has_conflict, "{item} on day {day_count}, {lost_count} entries lost");
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug: late issue behind a matching count that the node has not stored")]
-fn late_issue_conflicts_with_a_later_matching_count_of_rule_version_1_in_a_gap() {
-    let mut depot = Depot::from(Fixture::with_released_rules());
-    depot.fixture.advance_days(1);
-    depot.apply_request(create_count(100_000, None));
-    depot.fixture.announce_latest_rules();
-    let result = depot.check_request(&[], &create_late_issue(10, "2027-03-01"), 1);
-    assert!(result.is_err(), "known bug: late issue behind a matching count that the node has not stored");
-}
-
-#[test]
-fn late_issue_conflicts_with_a_later_matching_count_that_is_evicted_or_of_an_earlier_rule_version() {
-    for (rule_version, reversed_count_total) in [(2, 0), (3, 9)] {
-        let mut depot = Depot::from(Fixture::with_rule_version(rule_version));
-        depot.fixture.advance_days(1);
-        let count = depot.apply_request(create_count(100_000, None));
-        for _ in 0..reversed_count_total {
-            let mistake = depot.apply_request(create_count(10_000, None));
-            depot.apply_request(create_reverse(mistake));
-        }
-        for _ in 0..2 {
-            let result = depot.check_request(&[], &create_late_issue(10, "2027-03-01"), 0);
-            assert_eq!(result.map_err(get_count_sequence), Err(count));
-            depot.fixture.announce_latest_rules();
-            depot.fixture.advance_days(1);
-            assert_eq!(depot.check_request(&[], &create_late_issue(10, "2027-03-03"), 0), Ok(()));
-        }
-    }
-}
-
-#[test]
-fn count_conflicts_with_the_reversal_of_a_return_since_its_book_quantity() {
-    let mut depot = Depot::new();
-    let waybill = depot.apply_request(create_transfer(1000, 1));
-    depot.apply_request(create_issue(1, 7));
-    let mistake = depot.apply_request(json!({"kind": "return", "waybill": waybill}));
-    let sequence = depot.apply_request(create_reverse(mistake));
-    let expected = CountConflict::BackdatedEntry { sequence, date: depot.fixture.ledger.date() };
-    assert_eq!(depot.check_request(&[], &create_count(98_993, Some(99_993)), 0), Err(expected));
-}
-
-#[test]
-fn one_wrong_clock_does_not_date_a_count() {
-    let mut fixture = Fixture::new();
-    fixture.report_date(0..1, "2027-05-01");
-    fixture.assert_applied(0, create_count(99_990, None));
-    fixture.advance_days(2);
-    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-02")), None);
-}
-
-#[test]
-fn evicted_counts_block_nothing_once_they_are_reversed() {
-    let mut fixture = Fixture::new();
-    let issue = fixture.assert_applied(0, create_issue(1, 10));
-    let counts = Vec::from_iter((0..20).map(|index| fixture.assert_applied(0, create_count(99_900 - index, None))));
-    for count in counts.into_iter().rev() {
-        fixture.assert_rejected(0, create_reverse(issue), "corrected_by_count");
-        fixture.assert_applied(0, create_reverse(count));
-    }
-    assert_eq!(find_conflict(&fixture, &[], create_late_issue(10, "2027-03-01")), None);
-    fixture.assert_applied(0, create_reverse(issue));
-}
-
-#[test]
-fn count_under_a_mistyped_date_moves_to_the_corrected_one() {
-    for mut fixture in [Fixture::with_rule_version(2), Fixture::new()] {
-        fixture.apply_operation(json!({"set_date": "2028-03-01"}));
-        let count = fixture.assert_applied(0, create_count(99_990, None));
-        fixture.apply_operation(json!({"set_date": "2027-03-02"}));
-        fixture.advance_date("2027-03-02");
-        fixture.advance_days(2);
-        assert_eq!(find_conflict(&fixture, &[], create_late_issue(20, "2027-03-02")), Some(count));
-        assert_eq!(find_conflict(&fixture, &[], create_late_issue(20, "2027-03-03")), None);
-    }
-}
-
-#[test]
-fn late_issue_conflicts_with_a_shortage_of_each_lot_that_it_may_take() {
-    let mut fixture = Fixture::new();
-    let count = |lot, quantity| json!({"kind": "count", "item": "amoxicillin", "lot": lot, "quantity": quantity});
-    for lot in ["A", "B"] {
-        fixture.assert_applied(0, create_lot_receive(lot, Some("2028-01-01")));
-    }
-    let sequence = fixture.assert_applied(0, count("A", 6));
-    fixture.assert_applied(0, count("B", 10));
-    for (lot, expected) in [(Some("A"), Some(sequence)), (None, Some(sequence)), (Some("B"), None)] {
-        let lines = json!([{"item": "rice", "quantity": 1}, {"item": "amoxicillin", "quantity": 4, "lot": lot}]);
-        let late_issue = json!({"kind": "late_issue", "household": 1, "issued_on": "2027-03-01", "lines": lines});
-        assert_eq!(find_conflict(&fixture, &[], late_issue), expected, "{lot:?}");
-    }
-}
-
-#[test]
-fn late_issue_conflicts_with_a_count_that_the_log_has_dropped() {
-    let mut fixture = Fixture::new();
-    let sequences = Vec::from_iter((0..9).map(|index| fixture.assert_applied(0, create_count(99_950 + index, None))));
-    assert_eq!(find_conflict(&fixture, &[], create_late_issue(50, "2027-03-01")), sequences.last().copied());
 }

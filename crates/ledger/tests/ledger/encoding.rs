@@ -112,7 +112,9 @@ proptest! {
     fn arbitrary_bytes_decode_canonically_or_fail(bytes in vec(prop_oneof![any::<u8>(), Just(0), Just(255)], 0..300)) {
         if let Ok((entry, remainder)) = EncodedEntry::split_first(&bytes) {
             prop_assert!(entry.as_bytes().len() <= MAX_ENTRY_BYTES);
-            prop_assert_eq!([entry.split_submitter().0, entry.decode().encode().unwrap().as_bytes(), remainder].concat(), bytes.clone());
+            prop_assert_eq!([entry.as_bytes(), remainder].concat(), bytes.clone());
+            let (body, plain_entry) = (entry.split_submitter().1, entry.decode().encode().unwrap());
+            prop_assert_eq!(body.strip_suffix(plain_entry.as_bytes()).map(<[u8]>::is_empty), Some(!entry.has_facts()));
         }
     }
 

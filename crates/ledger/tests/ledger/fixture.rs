@@ -122,7 +122,7 @@ impl Fixture {
     }
 
     pub fn submit_request(&mut self, depot: NodeIndex, request: Value) -> Execution {
-        self.commit_entries([(depot, self.resolve_request(request).decode())])
+        self.commit_requests(depot, &[serde_json::from_value(request).unwrap()])
     }
 
     /// Returns the entry's sequence number.

@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 use slotledger_ledger::{Execution, MovementKind};
 
 use crate::fixture::{Fixture, create_issue, create_lot_receive, create_reverse, create_transfer};
+use crate::valley::{Valley, create_count, merge_fields};
 
 fn create_confirm(quantity: u64, waybill: Option<u64>, loss_reason: Option<&str>) -> Value {
     json!({"kind": "confirm", "item": "rice", "quantity": quantity, "counterparty": 0, "waybill": waybill, "loss_reason": loss_reason})
@@ -64,13 +65,14 @@ fn only_an_unconfirmed_transfer_is_reversible() {
 
 #[test]
 fn count_with_book_quantity_keeps_later_issues() {
-    let mut fixture = Fixture::new();
-    fixture.assert_applied(0, create_issue(1, 50));
-    let count = json!({"kind": "count", "item": "rice", "quantity": 99_990, "book_quantity": 100_000, "reason_code": "scooping_loss"});
-    assert_eq!(list_movements(&fixture.submit_request(0, count)), [(MovementKind::CountAdjustment, -10)]);
-    assert_eq!(fixture.get_stock(0, "rice"), 99_940);
-    fixture.assert_applied(0, json!({"kind": "count", "item": "rice", "quantity": 0}));
-    assert_eq!(fixture.get_stock(0, "rice"), 0);
+    let mut valley = Valley::new();
+    valley.apply_request(0, create_issue(1, 50));
+    valley.queue_request(
+        0,
+        merge_fields(create_count(99_990), json!({"book_quantity": 100_000, "reason_code": "scooping_loss"})),
+    );
+    assert_eq!(list_movements(&valley.commit_queue(0)), [(MovementKind::CountAdjustment, -10)]);
+    assert_eq!((valley.get_rice(0), valley.compute_stock(0, create_count(0))), (99_940, 0));
 }
 
 #[test]
@@ -78,8 +80,8 @@ fn reverse_neither_repeats_a_count_correction_nor_overdraws() {
     let mut fixture = Fixture::new();
     let write_off = fixture
         .assert_applied(0, json!({"kind": "write_off", "item": "rice", "quantity": 5, "reason_code": "damaged"}));
-    fixture.assert_applied(0, json!({"kind": "count", "item": "rice", "quantity": 100_000}));
-    fixture.assert_rejected(0, create_reverse(write_off), "corrected_by_count");
+    fixture.assert_applied(0, create_count(100_000));
+    fixture.assert_rejected(0, create_reverse(write_off), "answer_required");
     let receive = fixture.assert_applied(0, json!({"kind": "receive", "item": "rice", "quantity": 10}));
     fixture.assert_applied(0, create_transfer(100_001, 1));
     fixture.assert_rejected(0, create_reverse(receive), "insufficient_stock");

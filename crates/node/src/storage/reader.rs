@@ -1,5 +1,6 @@
 //! Queries. In WAL mode they neither wait for the writer nor see a transaction before its sync.
 
+use std::ops::ControlFlow;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -8,7 +9,7 @@ use serde_json::value::RawValue;
 use slotledger_core_api::Ticket;
 use slotledger_crypto::Digest;
 use slotledger_ledger::{
-    BookSearch, Card, CommitteeChange, Date, EncodedEntry, Header, ItemHistory, ItemIndex, Ledger, Movement,
+    Card, CommitteeChange, Date, EncodedEntry, Header, ItemHistory, ItemIndex, Ledger, Movement, PastEntry,
 };
 use slotledger_replica::{Gap, Store, Submission, SubmissionState};
 
@@ -17,8 +18,8 @@ use super::daily_issues::{IssueTotals, select_issue_totals};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::DATABASE_FILE;
 use super::gaps::select_gaps;
-use super::index::book_search;
 use super::index::effects::{self, Effects, Reversal};
+use super::index::history;
 use super::index::search::{self, SubmissionFilter};
 use super::index::updates::HAS_CHANGED_SPELLINGS;
 use super::rows::{IS_LAST_SENDER, StoredBlock, select_submissions, select_variable, strip_checksum};
@@ -282,11 +283,13 @@ impl Store for Reader {
         Ok(())
     }
 
-    fn run_book_search(&self, search: &mut BookSearch, end_sequence: u64) -> Result<(), StorageError> {
+    fn visit_entries(
+        &self,
+        end_sequence: u64,
+        visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
+    ) -> Result<bool, StorageError> {
         let gap_height = self.get_gaps()?.iter().filter(|gap| gap.has_own_entries).map(|gap| gap.last_height).max();
-        run_in_directory(&self.directory, || {
-            book_search::run_book_search(&self.connection, search, end_sequence, gap_height)
-        })
+        run_in_directory(&self.directory, || history::visit_entries(&self.connection, end_sequence, gap_height, visit))
     }
 
     fn is_last_sender(&self) -> Result<bool, StorageError> {

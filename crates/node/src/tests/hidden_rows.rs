@@ -5,8 +5,7 @@ use std::fs;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rusqlite::Connection;
-use serde_json::json;
-use slotledger_ledger::{Card, CountConflict};
+use slotledger_ledger::Card;
 use slotledger_replica::Store;
 
 use super::faulty_disk::FaultyDisk;
@@ -44,14 +43,11 @@ fn read_answers(depot: &Depot) -> Result<Vec<String>, StorageError> {
         answers.push(format!("{rows:?}"));
     }
     answers.push(format!("{:?}", reader.search_unmatched_entries(0, |_| true)?));
-    let count = depot.encode_entry(json!({"kind": "count", "item": "rice", "quantity": 1, "book_quantity": 100_000}));
-    let mut search_result = Ok(String::new());
-    let _: Result<(), CountConflict> = depot.ledger.check_later_counts(1, &[], &count, None, |search| {
-        search_result =
-            reader.run_book_search(search, depot.ledger.get_next_sequence(1)).map(|()| format!("{search:?}"));
-        Ok(())
-    });
-    answers.push(search_result?);
+    let is_complete = reader.visit_entries(depot.ledger.get_next_sequence(1), &mut |entry| {
+        answers.push(format!("{entry:?}"));
+        std::ops::ControlFlow::Continue(())
+    })?;
+    answers.push(is_complete.to_string());
     answers.push(format!("{:?}", reader.get_reversal(0)?.map(|reversal| reversal.sequence)));
     answers.push(format!("{:?}", reader.get_issue_totals(&depot.ledger, 7)?.quantities));
     answers.push(reader.get_committee_changes(1..=u64::MAX, u32::MAX)?.len().to_string());

@@ -9,7 +9,7 @@ use slotledger_core_api::{
 use slotledger_crypto::{LinkKey, NodeIndex};
 use slotledger_http_api::{AtHeight, Entries};
 use slotledger_ledger::{
-    Committee, CountConflict, EncodedEntry, LateIssuePolicy, LinkKeyRotation, Operation, ProvenKey, Registration,
+    Committee, EncodedEntry, LateIssuePolicy, LinkKeyRotation, Operation, ProvenKey, Registration,
 };
 use slotledger_replica::{Replica, StaleReason, Store, View, WriteBatch};
 
@@ -440,9 +440,8 @@ fn days_of_cover_omit_the_date_of_the_upgrade_from_release_0_1_0() {
 }
 
 #[test]
-fn search_for_a_book_quantity_passes_a_restart_and_stops_at_a_gap() {
+fn history_passes_a_restart_and_stops_at_a_gap() {
     let mut depot = Depot::new();
-    let opening_stock = depot.ledger.get_stock(1, depot.ledger.catalog().find_item("diesel").unwrap());
     let commit_issue = |depot: &mut Depot, ticket: u64| {
         let entry = depot.encode_entry(create_diesel_issue(1));
         store_pending_submission(depot, ticket, &ticket.to_string(), &entry);
@@ -456,15 +455,12 @@ fn search_for_a_book_quantity_passes_a_restart_and_stops_at_a_gap() {
     depot.append_block(vec![(1, vec![EncodedEntry::boot(5)])]);
     depot.store_blocks();
     let reader = Reader::open(&depot.config.data_dir).unwrap();
-    let check_count = |book_quantity: u64| {
-        let count = json!({"kind": "count", "item": "diesel", "quantity": 7, "book_quantity": book_quantity});
-        depot.ledger.check_later_counts(1, &[], &depot.encode_entry(count), None, |search| {
-            reader.run_book_search(search, depot.ledger.get_next_sequence(1)).unwrap();
-            Ok(())
-        })
-    };
-    assert_eq!(check_count(opening_stock - 1), Ok(()));
-    assert_eq!(check_count(opening_stock), Err(CountConflict::UnknownBookQuantity));
+    let mut sequences = Vec::new();
+    let is_complete = reader.visit_entries(depot.ledger.get_next_sequence(1), &mut |entry| {
+        sequences.push((entry.sequence, entry.entry.is_some(), entry.movements.len()));
+        std::ops::ControlFlow::Continue(())
+    });
+    assert_eq!((sequences, is_complete.unwrap()), (vec![(2, true, 1)], false));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::Role;
-use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger};
+use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger, PastEntry};
 
 use crate::calendar::{DateAnswer, HostClock};
 use crate::refusal::Refusal;
@@ -65,5 +65,7 @@ pub(super) struct Context<'a, S> {
     pub ledger: &'a Ledger,
     /// The depot's entries that will execute after `ledger` and before the draft.
     pub queued_entries: &'a [EncodedEntry],
+    /// The entries that have led from the ledger of `view` to `ledger`, oldest first.
+    pub series_entries: &'a [PastEntry],
     pub clock: HostClock,
 }

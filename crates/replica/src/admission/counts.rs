@@ -1,28 +1,41 @@
 //! Orders an entry against the depot's counts.
 
-use slotledger_ledger::{CountConflict, EncodedEntry, EntryKind};
+use std::ops::ControlFlow;
+
+use slotledger_ledger::{DepotHistory, EncodedEntry, PastEntry, PrepareError};
 
 use super::attempt::{Context, Draft};
 use crate::refusal::{AdmissionError, Refusal};
 use crate::store::Store;
 
-/// Returns the entry of `draft`, unless a committed or queued count may already have made its change.
+/// Returns the entry of `draft`, unless its order against a committed or queued count needs an answer.
 pub(super) fn prepare_entry<S: Store>(
     context: &Context<S>,
     Draft { request, .. }: &Draft,
 ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
-    let Context { store, depot, ledger, queued_entries, .. } = *context;
-    let entry = ledger.resolve_request(request)?;
-    if (request.is_backdated() || request.kind == EntryKind::Return) && !request.ignore_later_counts {
-        ledger.check_later_counts(depot, queued_entries, &entry, request.after_sequence, |search| {
-            store.run_book_search(search, ledger.get_next_sequence(depot)).map_err(AdmissionError::Store)
-        })?;
-    }
-    Ok(entry)
+    let Context { depot, ledger, queued_entries, .. } = *context;
+    ledger.prepare_entry(depot, queued_entries, request, context).map_err(|error| match error {
+        PrepareError::Request(error) => error.into(),
+        PrepareError::Question(question) => Refusal::Question(question).into(),
+        PrepareError::Refused(rejection) => Refusal::Contradiction(rejection.describe(ledger.catalog())).into(),
+        PrepareError::History(error) => AdmissionError::Store(error),
+    })
 }
 
-impl From<CountConflict> for Refusal {
-    fn from(conflict: CountConflict) -> Self {
-        Self::Contradiction(conflict.to_string())
+/// The stored entries, followed by those of a series.
+impl<S: Store> DepotHistory for Context<'_, S> {
+    type Error = S::Error;
+
+    fn visit_entries(
+        &self,
+        end_sequence: u64,
+        visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
+    ) -> Result<bool, S::Error> {
+        let entries = self.series_entries.iter().rev().filter(|entry| entry.sequence < end_sequence);
+        if entries.cloned().try_for_each(&mut *visit).is_break() {
+            return Ok(true);
+        }
+        self.store
+            .visit_entries(self.series_entries.first().map_or(end_sequence, |it| it.sequence.min(end_sequence)), visit)
     }
 }

@@ -75,7 +75,10 @@ impl Replica {
             Some(height) => return Err(Refusal::MayBeRetry(height).into()),
             None => {
                 let queued_entries = &self.list_queued_entries(store).map_err(AdmissionError::Store)?;
-                self.prepare_entry(&Context { view, store, depot, ledger, queued_entries, clock }, draft)?
+                self.prepare_entry(
+                    &Context { view, store, depot, ledger, queued_entries, series_entries: &[], clock },
+                    draft,
+                )?
             }
         };
         let new_submission = NewSubmission {
@@ -101,7 +104,10 @@ impl Replica {
     ) -> Result<(Outcome, Vec<Movement>), AdmissionError<S::Error>> {
         let (ledger, depot) = (&*view.ledger, view.depot);
         let queued_entries = &self.list_queued_entries(store).map_err(AdmissionError::Store)?;
-        let entry = self.prepare_entry(&Context { view, store, depot, ledger, queued_entries, clock }, draft)?;
+        let entry = self.prepare_entry(
+            &Context { view, store, depot, ledger, queued_entries, series_entries: &[], clock },
+            draft,
+        )?;
         Ok(Series::new(view, queued_entries.clone()).ledger().predict_movements(depot, &entry))
     }
 
@@ -126,7 +132,15 @@ impl Replica {
         clock: HostClock,
     ) -> Result<(u64, Outcome), AdmissionError<S::Error>> {
         draft.check_permission()?;
-        let context = Context { view, store, depot: view.depot, ledger: series.ledger(), queued_entries: &[], clock };
+        let context = Context {
+            view,
+            store,
+            depot: view.depot,
+            ledger: series.ledger(),
+            queued_entries: &[],
+            series_entries: series.entries(),
+            clock,
+        };
         let entry = self.prepare_entry(&context, draft)?;
         Ok(series.append_entry(entry)?)
     }

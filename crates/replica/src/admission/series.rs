@@ -1,7 +1,7 @@
 //! Executes a depot's entries on a copy of the ledger, before they commit or are submitted.
 
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Batch, Block, BlockError, EncodedEntry, Ledger, Outcome};
+use slotledger_ledger::{Batch, Block, BlockError, EncodedEntry, Ledger, Outcome, PastEntry};
 
 use crate::view::{StaleReason, View};
 
@@ -9,12 +9,14 @@ use crate::view::{StaleReason, View};
 pub struct Series {
     depot: NodeIndex,
     ledger: Ledger,
+    /// Oldest first.
+    entries: Vec<PastEntry>,
 }
 
 impl Series {
     /// Returns the state of `view` after `queued_entries`, or after none of them if they cannot commit.
     pub(super) fn new(view: &View, queued_entries: Vec<EncodedEntry>) -> Self {
-        let mut series = Self { depot: view.depot, ledger: Ledger::clone(&view.ledger) };
+        let mut series = Self { depot: view.depot, ledger: Ledger::clone(&view.ledger), entries: Vec::new() };
         if !queued_entries.is_empty() {
             _ = series.execute_entries(queued_entries);
         }
@@ -24,6 +26,10 @@ impl Series {
     /// Returns the state after the last entry.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    pub(super) fn entries(&self) -> &[PastEntry] {
+        &self.entries
     }
 
     /// Executes `entry`, and returns its sequence number and its outcome.
@@ -40,6 +46,7 @@ impl Series {
             }
             _ => StaleReason::NotAMember,
         })?;
+        self.entries.extend(PastEntry::list_entries(&block, &execution, self.depot));
         let outcomes = execution.outcomes.clone();
         self.ledger.apply(execution);
         Ok(outcomes)

@@ -9,8 +9,9 @@ use slotledger_ceremony::{SealedLinkKey, compute_fingerprint};
 use slotledger_client::Client;
 use slotledger_crypto::{Digest, LinkKey, NodeIndex, SecretKey};
 use slotledger_ledger::{
-    AdminError, AdminView, Card, CardStatus, Catalog, Committee, CurrentSettings, DepotWeight, FIRST_RULE_VERSION,
-    HouseholdView, LinkKeyRotation, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
+    AdminError, AdminView, Card, CardStatus, Catalog, Committee, CurrentSettings, DepotWeight, FACTS_RULE_VERSION,
+    FIRST_RULE_VERSION, HouseholdView, LinkKeyRotation, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION,
+    Update,
 };
 
 use super::change::Change;
@@ -126,11 +127,19 @@ pub fn build_operation(
             let rotation = rotate_link_key(next_committee, link_keys_path.as_deref());
             Operation::ResumeDepots { depots, rotation }
         }
-        Change::MoveStock { from, to } => {
+        Change::MoveStock { from, to, is_counted, counted_items } => {
             let (from, to, members) = (find_depot(&from)?, find_depot(&to)?, committee.members());
             ensure!(!members.contains(from), "depot {from} is active; it can transfer its stock itself");
             ensure!(members.contains(to), "depot {to} is not active");
-            Operation::MoveStock { from, to }
+            let items = counted_items.iter().map(|item| anyhow::Ok(find_item(item)?.code.clone()));
+            let items: Vec<String> = items.collect::<Result<_, _>>()?;
+            match is_counted.or((!items.is_empty()).then_some(true)) {
+                None => Operation::MoveStock { from, to },
+                Some(is_counted) => {
+                    ensure!(view.rule_version >= FACTS_RULE_VERSION, AdminError::NewerRulesRequired);
+                    Operation::MoveStatedStock { from, to, is_counted, items }
+                }
+            }
         }
         Change::SetRegisterRequired { is_required } => Operation::SetRegisterRequired(is_required),
         Change::RestoreAllowance { card, item } => {

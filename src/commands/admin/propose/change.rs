@@ -144,7 +144,16 @@ pub enum Change {
         link_keys_path: Option<PathBuf>,
     },
     /// Move all stock of a suspended or removed depot to an active one
-    MoveStock { from: String, to: String },
+    MoveStock {
+        from: String,
+        to: String,
+        /// Whether the destination's last counts already include the moved goods
+        #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+        is_counted: Option<bool>,
+        /// The items that it has counted, unless it has counted all
+        #[arg(long, value_name = "ITEM", num_args = 1.., conflicts_with = "is_counted")]
+        counted_items: Vec<String>,
+    },
     /// Remove a depot permanently, and replace the link key that it held
     RemoveDepot { depot: String },
     /// Replace the link key

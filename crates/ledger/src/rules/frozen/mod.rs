@@ -4,6 +4,12 @@
 //! current version do not call it.
 
 mod calendar;
+mod cancelled_arrivals;
+mod count_history;
+mod counted_arrivals;
+mod counts;
 mod date_history;
 mod earlier_operations;
+mod lot_history;
 mod recorded_dates;
+mod stock_moves;

@@ -46,19 +46,6 @@ impl Executor<'_> {
             .then_some(date)
     }
 
-    /// Returns the earliest date that a block may have had since the true date was `date`.
-    pub(in crate::rules) fn find_first_recorded_date(&self, mut date: Date) -> Date {
-        let DateJumps(jumps) = self.transaction.get(()).unwrap_or_default();
-        // Either side of a jump may be wrong.
-        for DateJump { from, to, .. } in jumps.iter().rev() {
-            let to = self.settings.correct_recorded_date(*to, from.epoch);
-            if to >= date {
-                date = date.subtract_days(to.count_days_since(from.date));
-            }
-        }
-        date
-    }
-
     /// Records the executing boot entry, unless it is the depot's first.
     pub(in crate::rules) fn record_restart(&mut self) {
         if self.has_version_3_rules() && self.depot_record.next_sequence > 0 {

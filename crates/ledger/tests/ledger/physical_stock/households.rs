@@ -2,6 +2,7 @@
 
 use rand::{Rng, seq::IndexedRandom};
 use serde_json::{Value, json};
+use slotledger_ledger::PrepareError;
 
 use super::{Intent, Model, merge_fields};
 use crate::{
@@ -24,7 +25,15 @@ impl Model {
 
     /// Commits an entry of depot 0, and records the rice that it hands to a household or takes back.
     pub(super) fn commit_request(&mut self, request: Value) -> Result<u64, &'static str> {
-        let result = self.depot.commit_request(request.clone());
+        let result = match self.depot.prepare_entry(0, &request) {
+            Ok(entry) => {
+                self.depot.queue_entry(0, entry);
+                let execution = self.depot.commit_queue(0);
+                execution.outcomes[0].rejection().map_or(Ok(execution.sequences[0]), |rejection| Err(rejection.code()))
+            }
+            Err(PrepareError::Question(question)) if question.code == "lot" => Err("lot"),
+            Err(error) => panic!("{request}: {error}"),
+        };
         self.record_event(format!("{} {}", request["kind"].as_str().unwrap(), result.err().unwrap_or("applied")));
         let dates = (self.format_day(self.day), self.depot.fixture.ledger.date());
         self.trace.push(format!("on {}, dated {}: {request}: {result:?}", dates.0, dates.1));
@@ -47,7 +56,7 @@ impl Model {
         let is_rice = self.rng.random();
         let goods = self.find_next_goods(is_rice);
         let request = json!({"kind": "issue", "item": self.goods[goods].fields["item"], "quantity": 100});
-        let request = merge_fields(request, &self.choose_beneficiary());
+        let request = merge_fields(request, self.choose_beneficiary());
         self.admit_request(request, Intent::Issue { is_rice: goods == 0, quantity: 100 });
     }
 

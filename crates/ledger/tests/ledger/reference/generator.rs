@@ -141,6 +141,9 @@ impl Generator {
                     depots
                 })
             }
+            19 if rng.random() => {
+                json!({"move_stated_stock": {"from": rng.random_range(0..3), "to": depot, "is_counted": false}})
+            }
             19 => json!({"move_stock": {"from": rng.random_range(0..3), "to": depot}}),
             20 => {
                 json!({"undo_depots": {"depots": [depot], "since": ledger.date().subtract_days(rng.random_range(0..30))}})

@@ -11,19 +11,16 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Card, CardStatus, Entry, EntryKind, EntryRequest, Execution, GenesisParameters, LotView, MovementKind, Operation,
-    Proposal, Registration, Rejection,
+    Batch, Block, Card, CardStatus, Entry, EntryKind, Execution, GenesisParameters, LotView, MovementKind, Operation,
+    Proposal, Registration,
 };
 use strum::{VariantArray, VariantNames};
 
 use self::{generator::Generator, model::Model, stock::Location};
-use crate::{
-    fixture::{DEPOT_COUNT, Fixture, create_parameters, list_seeds},
-    workload::create_block,
-};
+use crate::fixture::{DEPOT_COUNT, Fixture, create_parameters, list_seeds};
 
 const STEP_COUNT: usize = 400;
-const IMPLIED_LOT_NAME: &str = "late_issue from one of several lots";
+const IMPLIED_LOT_NAME: &str = "late_issue from the only lot";
 
 struct Comparison {
     fixture: Fixture,
@@ -142,62 +139,22 @@ impl Comparison {
     }
 
     fn submit_entry(&mut self, depot: u16, entry: &Entry) -> bool {
-        let request = self.fixture.ledger.describe_entry(&entry.encode().unwrap());
-        let old_ledger = self.fixture.ledger.clone();
-        let execution = self.fixture.commit_entries([(depot, entry.clone())]);
-        if let Some(code @ ("counted_by_receiver" | "counted_at_destination" | "cancelled_waybill")) =
-            execution.outcomes[0].rejection().map(Rejection::code)
-        {
-            let statement = old_ledger.resolve_request(&EntryRequest { ignore_later_counts: true, ..request.clone() });
-            let block = create_block(old_ledger.height() + 1, [(depot, statement.unwrap().decode())]);
-            assert_ne!(old_ledger.execute(&block).unwrap().outcomes[0].rejection().map(Rejection::code), Some(code));
-        }
+        // No count reflects any entry here. `count_model` has the entries that are reclassified.
+        let mut request = self.fixture.ledger.describe_entry(&entry.encode().unwrap());
+        request.ignore_later_counts =
+            !entry.get_lines().is_empty() || matches!(entry, Entry::Reverse { .. } | Entry::Return { .. });
+        request.has_unbooked_documents = (request.kind == EntryKind::Count).then_some(false);
+        let encoded_entry = match self.fixture.ledger.prepare_entry(depot, &[], &request, &[][..]) {
+            Ok(entry) => entry,
+            Err(_) if entry.is_system() => entry.encode().unwrap(),
+            Err(_) => self.fixture.ledger.resolve_request(&request).unwrap(),
+        };
+        let batches = vec![Batch { depot, entries: vec![encoded_entry] }];
+        let execution = self.fixture.commit_block(&Block { height: self.fixture.ledger.height() + 1, batches });
         let mut model = self.model.clone();
-        let mut result = model.apply_entry(depot, execution.sequences[0], entry, request.household);
-        if matches!(entry, Entry::Reverse { .. }) {
-            model.reversal_moves.extend(model.stock.moves.clone());
-        }
-        // The tests in `counts.rs` fix when a count undoes a stock move. Here one must have changed its goods.
-        if let Some(Rejection::StockMoved(_)) = execution.outcomes[0].rejection() {
-            assert!(self.model.has_stock_move(depot, entry));
-            result = None;
-        }
-        // The tests in `counts.rs` fix when a count has corrected an entry. Here it must only exist.
-        if let Some(&Rejection::CorrectedByCount(count)) = execution.outcomes[0].rejection() {
-            assert!(match request.counterparty {
-                Some(_) => self.model.is_surplus_of(depot, count, &model.stock.moves),
-                None => self.model.has_later_count(depot, request.target_sequence.or(request.waybill).unwrap()),
-            });
-            result = None;
-        }
-        // Those in `cancelled_arrivals.rs` fix when a receiver's count includes goods that their sender takes back.
-        match execution.outcomes[0].rejection() {
-            Some(&Rejection::CountedByReceiver { receiver, sequence }) => {
-                assert!(self.model.is_surplus_of(receiver, sequence, &model.stock.moves));
-                result = None;
-            }
-            Some(&Rejection::CountedAtDestination { depot: destination, sequence }) => {
-                let (count, count_moves) = &self.model.entries[&(destination, sequence)];
-                assert!(
-                    !count_moves.is_empty()
-                        && [depot, destination].iter().all(|&it| self.model.has_stock_move(it, count))
-                );
-                result = None;
-            }
-            Some(&Rejection::CancelledWaybill { sender, waybill }) => {
-                assert!(self.model.has_taken_back(sender, waybill, depot, entry));
-                result = None;
-            }
-            _ => {}
-        }
-        // So do those in `late_lots.rs` for an uncertain lot. Here the lots must have changed since the handover.
-        if let Some(Rejection::LotUncertain(_)) = execution.outcomes[0].rejection() {
-            let is_named = request.lot.is_some();
-            assert!(!is_named && model.is_lot_uncertain(depot, request.issued_on.unwrap()), "{entry:?}");
-            result = None;
-        }
+        let result = model.apply_entry(depot, execution.sequences[0], entry, request.household);
         let has_implied_lot = request.lot.is_none() && execution.movements.iter().any(|it| it.lot.is_some());
-        if request.kind == EntryKind::LateIssue && has_implied_lot && self.model.count_lots(depot) > 1 {
+        if request.kind == EntryKind::LateIssue && has_implied_lot {
             self.applied_names.insert(IMPLIED_LOT_NAME);
         }
         self.compare_step(request.kind.into(), &format!("depot {depot}: {entry:?}"), &execution, result.map(|()| model))
@@ -221,20 +178,11 @@ impl Comparison {
         let effective_height = date.map_or(0, Proposal::encode_effective_date);
         let (nonce, node_count) =
             (self.fixture.ledger.get_admin_view().next_nonce, self.fixture.ledger.committee().node_count());
-        let mut result = match date {
+        let result = match date {
             Some(date) => model.schedule_operation(nonce, date, &operation),
             None => model.apply_operation(operation.clone(), nonce, node_count as u16),
         };
         let execution = self.commit_operation(operation.clone(), effective_height);
-        // The tests in `arrivals.rs` fix when a count includes moved stock. Here it must have found a surplus of it.
-        if let Operation::MoveStock { to, .. } = operation
-            && let Some(rejection) = execution.outcomes.last().unwrap().rejection()
-            && let Some((_, text)) = rejection.to_string().split_once("the count in entry ")
-        {
-            let count = text.split(' ').next().unwrap().parse().unwrap();
-            assert!(self.model.is_surplus_of(to, count, &model.operation_moves[self.model.operation_moves.len()..]));
-            result = None;
-        }
         self.compare_step((&operation).into(), &format!("{operation:?}"), &execution, result.map(|()| model));
     }
 
@@ -249,7 +197,7 @@ impl Comparison {
         assert_eq!(outcome.is_applied(), new_model.is_some(), "{step}: {outcome:?}");
         if let Some(mut model) = new_model {
             model.apply_due_operations();
-            model.record_lot_changes(&self.model, name == "set_date");
+            model.record_emptied_goods();
             self.model = model;
             self.applied_names.insert(name);
         }

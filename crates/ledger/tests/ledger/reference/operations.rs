@@ -9,8 +9,7 @@ use super::{
 
 impl Model {
     pub fn schedule_operation(&mut self, nonce: u64, date: Date, operation: &Operation) -> Option<()> {
-        require(!matches!(operation, Operation::MoveStock { .. }))?;
-        self.has_dated_recall |= matches!(operation, Operation::RecallLot { .. } | Operation::ReleaseLot { .. });
+        require(!matches!(operation, Operation::MoveStock { .. } | Operation::MoveStatedStock { .. }))?;
         self.scheduled_operations.insert((date, nonce), operation.clone());
         Some(())
     }
@@ -110,13 +109,20 @@ impl Model {
             }
             Operation::SuspendDepots { depots, .. } => self.members.retain(|member| !depots.contains(member)),
             Operation::ResumeDepots { depots, .. } => self.members.extend(depots.iter().map(|it| it.depot)),
-            Operation::MoveStock { from, to } => {
+            Operation::MoveStock { from, to } | Operation::MoveStatedStock { from, to, .. } => {
                 self.stock.moves.clear();
                 require(!self.members.contains(&from) && self.members.contains(&to))?;
                 for location in
                     self.find_waybills(|receiver, sender, _| receiver == from && self.removed_depots.contains(&sender))
                 {
                     self.stock.move_all(location, Depot(from))?;
+                }
+                for (goods, _) in self.stock.list_goods(Depot(from)) {
+                    // Only an earlier move away from `to` leaves documents unbooked.
+                    let last_count = self.counts.get(&(to, goods.clone())).and_then(|counts| counts.last());
+                    let is_stated = matches!(operation, Operation::MoveStatedStock { .. });
+                    require(is_stated || !matches!(last_count, Some((None, _))))?;
+                    self.counts.entry((from, goods)).or_default().push((None, false));
                 }
                 self.stock.move_all(Depot(from), Depot(to))?;
                 self.operation_moves.append(&mut self.stock.moves);

@@ -22,6 +22,8 @@ pub struct Stock {
     pub quantities: BTreeMap<(Location, Goods), u64>,
     /// The moves of the executing entry.
     pub moves: Vec<Move>,
+    /// What has run out in the executing step.
+    pub emptied_goods: Vec<(Location, Goods)>,
 }
 
 /// Lot `n` expires `40 * n + 20` days after the genesis.
@@ -42,6 +44,7 @@ impl Stock {
     pub fn move_goods(&mut self, from: Location, to: Location, goods: &Goods, quantity: u64) -> Option<()> {
         if from != Location::Outside {
             self.quantities.insert((from, goods.clone()), self.get_quantity(from, goods).checked_sub(quantity)?);
+            self.emptied_goods.extend((self.get_quantity(from, goods) == 0).then(|| (from, goods.clone())));
         }
         *self.quantities.entry((to, goods.clone())).or_default() += quantity;
         self.quantities.retain(|(location, _), quantity| *quantity > 0 && *location != Location::Outside);

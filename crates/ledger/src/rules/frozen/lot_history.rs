@@ -1,7 +1,7 @@
 //! When a depot's lots arrived and left. A late issue that names no lot needs that, because the order of expiry
 //! selects the lot of its handover only if the depot held the same lots then.
 
-use super::Executor;
+use crate::rules::Executor;
 use crate::{
     Date, ItemIndex, LotCode, Rejection,
     state::{Lot, LotArrival, LotHistory, LotHistoryStart, Parcel, RecallDates, RecalledLots, RecordedDate, Stock},
@@ -17,14 +17,14 @@ fn iter_lots(parcels: &[Parcel]) -> impl Iterator<Item = &Lot> {
 
 impl Executor<'_> {
     /// Records the start of the history in the first block of rule version 3.
-    pub(super) fn start_lot_history(&mut self) {
+    pub(in crate::rules) fn start_lot_history(&mut self) {
         if self.has_version_3_rules() && self.transaction.get_size::<LotHistoryStart>(()) == 0 {
             self.transaction.put((), &self.get_lot_history_start());
         }
     }
 
     /// Records that `parcels` are added to `stock`. Goods that come back by a reversal may have been away too.
-    pub(super) fn record_lot_arrivals(&mut self, item: ItemIndex, parcels: &[Parcel], stock: &Stock) {
+    pub(in crate::rules) fn record_lot_arrivals(&mut self, item: ItemIndex, parcels: &[Parcel], stock: &Stock) {
         self.update_lot_history(item, parcels, |executor, history, lot, mut quantity| {
             let (code, date) = (lot.code.clone(), executor.get_depot_date());
             let is_first = stock.get_lot_quantity(Some(&code)) == 0;
@@ -37,7 +37,7 @@ impl Executor<'_> {
     }
 
     /// Forgets the arrival of `parcels`, which a reversal has removed.
-    pub(super) fn cancel_lot_arrivals(&mut self, item: ItemIndex, parcels: &[Parcel]) {
+    pub(in crate::rules) fn cancel_lot_arrivals(&mut self, item: ItemIndex, parcels: &[Parcel]) {
         self.update_lot_history(item, parcels, |_, history, lot, quantity| {
             let index =
                 history.arrivals.iter().rposition(|other| (&other.code, other.quantity) == (&lot.code, quantity));
@@ -46,7 +46,12 @@ impl Executor<'_> {
     }
 
     /// Records that `parcels` have left the stock now, or in a late issue of `issued_on`.
-    pub(super) fn record_lot_withdrawals(&mut self, item: ItemIndex, parcels: &[Parcel], issued_on: Option<Date>) {
+    pub(in crate::rules) fn record_lot_withdrawals(
+        &mut self,
+        item: ItemIndex,
+        parcels: &[Parcel],
+        issued_on: Option<Date>,
+    ) {
         self.update_lot_history(item, parcels, |executor, history, lot, _| {
             // The late issues of one date are taken to be booked in the order of their handovers.
             let date = issued_on.map_or_else(
@@ -66,7 +71,12 @@ impl Executor<'_> {
     }
 
     /// Records that `lot` has been recalled or released.
-    pub(super) fn record_recall_date(&mut self, item: ItemIndex, lot: &LotCode, recalled_lots: &RecalledLots) {
+    pub(in crate::rules) fn record_recall_date(
+        &mut self,
+        item: ItemIndex,
+        lot: &LotCode,
+        recalled_lots: &RecalledLots,
+    ) {
         if self.has_version_3_rules() {
             let RecallDates(mut dates) = self.transaction.get(item).unwrap_or_default();
             dates.retain(|code, date| {
@@ -79,7 +89,12 @@ impl Executor<'_> {
 
     /// Rejects a late issue of `date` that has taken `parcels` without naming their lot, if another lot may have been
     /// the first usable one on that date.
-    pub(super) fn check_lot_order(&self, item: ItemIndex, parcels: &[Parcel], date: Date) -> Result<(), Rejection> {
+    pub(in crate::rules) fn check_lot_order(
+        &self,
+        item: ItemIndex,
+        parcels: &[Parcel],
+        date: Date,
+    ) -> Result<(), Rejection> {
         if !self.has_version_3_rules() || iter_lots(parcels).next().is_none() {
             return Ok(());
         }
@@ -137,11 +152,6 @@ impl Executor<'_> {
         let is_other_lot = |lot: &Lot| lot.expires_on >= date && iter_lots(parcels).all(|taken| taken.code != lot.code);
         self.depot_record.undo_log_start > 0
             || self.scan_undo_log(self.depot).any(|(_, record)| iter_lots(&record.into_parcels(item)).any(is_other_lot))
-    }
-
-    /// Returns whether a block of an earlier rule version may have a later date than `date`.
-    pub(super) fn may_precede_upgrade(&self, date: Date) -> bool {
-        self.get_lot_history_start().0.is_some_and(|start| date < self.resolve_date(start))
     }
 
     fn get_lot_history_start(&self) -> LotHistoryStart {

@@ -2,7 +2,8 @@
 
 use slotledger_crypto::NodeIndex;
 
-use super::{Executor, book_search::may_include_arrival, counts::MAX_BOOK_AGE_DAYS};
+use super::{counted_arrivals::may_include_arrival, counts::MAX_BOOK_AGE_DAYS};
+use crate::rules::Executor;
 use crate::{
     ItemIndex, LotCode, Rejection,
     state::{CancelledArrival, CancelledArrivals, Cargo, PrecedingCount, Shipment},
@@ -12,7 +13,7 @@ const MAX_CANCELLED_ARRIVALS: usize = 16;
 
 impl Executor<'_> {
     /// Records the last count that only seems to include `cargos`, because it precedes their new `shipment`.
-    pub(super) fn record_preceding_count(&mut self, shipment: &Shipment, cargos: &[Cargo]) {
+    pub(in crate::rules) fn record_preceding_count(&mut self, shipment: &Shipment, cargos: &[Cargo]) {
         if let Some(sequence) = self.find_receiver_count(shipment, cargos) {
             self.transaction.put((self.depot, self.depot_record.next_sequence), &PrecedingCount(sequence));
         }
@@ -20,7 +21,7 @@ impl Executor<'_> {
 
     /// Records that the depot takes back `cargos` of its `shipment`, unless the receiver may have counted them after its
     /// entry `after_sequence`.
-    pub(super) fn cancel_arrivals(
+    pub(in crate::rules) fn cancel_arrivals(
         &mut self,
         shipment: &Shipment,
         cargos: &[Cargo],
@@ -49,7 +50,7 @@ impl Executor<'_> {
     }
 
     /// Records that the depot's `cargos` are in transit to `receiver` again.
-    pub(super) fn reopen_arrivals(&mut self, receiver: NodeIndex, cargos: &[Cargo]) {
+    pub(in crate::rules) fn reopen_arrivals(&mut self, receiver: NodeIndex, cargos: &[Cargo]) {
         for &Cargo { waybill, item, .. } in cargos {
             if let Some(CancelledArrivals(mut arrivals)) = self.transaction.get((receiver, item)) {
                 arrivals.retain(|arrival| (arrival.sender, arrival.waybill) != (self.depot, waybill));
@@ -60,7 +61,7 @@ impl Executor<'_> {
 
     /// Rejects the executing count of `lot` if its `surplus` may include goods that have recently gone back. That left no
     /// trace in the depot's own entries, and the count may have been pending.
-    pub(super) fn check_cancelled_arrivals(
+    pub(in crate::rules) fn check_cancelled_arrivals(
         &self,
         item: ItemIndex,
         lot: Option<&LotCode>,

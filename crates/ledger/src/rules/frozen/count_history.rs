@@ -4,14 +4,14 @@
 use slotledger_crypto::NodeIndex;
 
 use super::{
-    Executor,
-    book_search::may_include_arrival,
+    counted_arrivals::may_include_arrival,
     counted_arrivals::{MAX_MOVE_DELAY_DAYS, may_include_move},
     counts::{
         MAX_COUNTS_PER_ITEM, MAX_COUNTS_PER_LOT, MAX_SHARED_BOOK_AGE_DAYS, find_evicted_index, get_max_age_days,
         insert_level,
     },
 };
+use crate::rules::Executor;
 use crate::{
     ItemIndex, Line, LotCode, Rejection,
     state::{
@@ -29,13 +29,13 @@ fn may_be_same_lot(lot: Option<&LotCode>, other_lot: &Option<LotCode>) -> bool {
 
 impl CountHistory {
     /// Returns the logged counts of `lot`, oldest first.
-    pub(super) fn iter_counts(&self, lot: Option<&LotCode>) -> impl DoubleEndedIterator<Item = &LoggedCount> {
+    pub(in crate::rules) fn iter_counts(&self, lot: Option<&LotCode>) -> impl DoubleEndedIterator<Item = &LoggedCount> {
         self.counts.iter().filter(move |count| count.lot.as_ref() == lot)
     }
 
     /// Iterates over the sequence numbers and dates of the counts that meet `is_relevant`, and of the horizons: those of
     /// corrections, or all if `includes_matches`. Without `lot`, those of every lot are included.
-    pub(super) fn iter_bounds(
+    pub(in crate::rules) fn iter_bounds(
         &self,
         lot: Option<&LotCode>,
         includes_matches: bool,
@@ -51,7 +51,7 @@ impl CountHistory {
     }
 
     /// Iterates over the horizons and the logged counts of `lot`, or of every lot.
-    pub(super) fn iter_as_horizons(&self, lot: Option<&LotCode>) -> impl Iterator<Item = CountHorizon> {
+    pub(in crate::rules) fn iter_as_horizons(&self, lot: Option<&LotCode>) -> impl Iterator<Item = CountHorizon> {
         let horizons = self.horizons.iter().cloned().chain(self.counts.iter().map(LoggedCount::to_horizon));
         horizons.filter(move |horizon| may_be_same_lot(lot, &horizon.lot))
     }
@@ -83,12 +83,17 @@ impl CountHistory {
 }
 
 impl Executor<'_> {
-    pub(super) fn get_count_history(&self, item: ItemIndex) -> CountHistory {
+    pub(in crate::rules) fn get_count_history(&self, item: ItemIndex) -> CountHistory {
         self.transaction.get((self.depot, item)).unwrap_or_else(|| self.convert_count_log(item))
     }
 
     /// Logs the executing count, or its reversal of the count `reversed_sequence`.
-    pub(super) fn record_count(&mut self, item: ItemIndex, count: LoggedCount, reversed_sequence: Option<u64>) {
+    pub(in crate::rules) fn record_count(
+        &mut self,
+        item: ItemIndex,
+        count: LoggedCount,
+        reversed_sequence: Option<u64>,
+    ) {
         let mut history = self.get_count_history(item);
         for index in 0..history.counts.len() {
             let (count, later_counts) = history.counts[index..].split_first_mut().expect("index is within counts");
@@ -105,7 +110,7 @@ impl Executor<'_> {
     }
 
     /// Marks the count `sequence`, which did not change the stock, as reversed.
-    pub(super) fn withdraw_count(&mut self, item: ItemIndex, sequence: u64) {
+    pub(in crate::rules) fn withdraw_count(&mut self, item: ItemIndex, sequence: u64) {
         let mut history = self.get_count_history(item);
         history.counts.iter_mut().for_each(|count| count.is_reversed |= count.sequence == sequence);
         history.horizons.retain(|horizon| !horizon.is_exact || horizon.sequence != sequence);
@@ -113,7 +118,7 @@ impl Executor<'_> {
     }
 
     /// Records the quantities of `stock` with the latest count of each lot.
-    pub(super) fn update_levels(&mut self, item: ItemIndex, stock: &Stock) {
+    pub(in crate::rules) fn update_levels(&mut self, item: ItemIndex, stock: &Stock) {
         let id = (self.depot, item);
         if self.transaction.get_size::<CountHistory>(id) + self.transaction.get_size::<CountLog>(id) == 0 {
             return;
@@ -129,7 +134,7 @@ impl Executor<'_> {
     }
 
     /// Records that officers moved `parcels` from `from`, which may be this depot, in an entry of `submitting_depot`, or between entries.
-    pub(super) fn record_stock_move(
+    pub(in crate::rules) fn record_stock_move(
         &mut self,
         submitting_depot: NodeIndex,
         from: NodeIndex,
@@ -157,7 +162,7 @@ impl Executor<'_> {
 
     /// Sums the differences of the counts since the ledger last showed `book_quantity`, which a count from that figure
     /// replaces. The levels of a lot's last count never expire, so a count that waits until it is too late is rejected.
-    pub(super) fn sum_logged_differences(
+    pub(in crate::rules) fn sum_logged_differences(
         &self,
         item: ItemIndex,
         lot: Option<&LotCode>,
@@ -184,7 +189,7 @@ impl Executor<'_> {
 
     /// Rejects the executing entry, which takes back the movement of `lot` in entry `sequence`, if a later count has found
     /// a difference.
-    pub(super) fn check_no_correction_since(
+    pub(in crate::rules) fn check_no_correction_since(
         &self,
         sequence: u64,
         item: ItemIndex,
@@ -202,7 +207,7 @@ impl Executor<'_> {
 
     /// Returns the depot and sequence number of a count that found a difference after it got this depot's stock of `lot`
     /// by a move that `is_relevant`.
-    pub(super) fn find_destination_count(
+    pub(in crate::rules) fn find_destination_count(
         &self,
         item: ItemIndex,
         lot: Option<&LotCode>,
@@ -228,7 +233,11 @@ impl Executor<'_> {
     /// Rejects a count of `line` that may have been pending during a stock move, and would undo or repeat
     /// it. Only such a move changes the stock out of the depot's own order. A count from the present stock shows that
     /// the depot has seen it.
-    pub(super) fn check_stock_moves(&mut self, line: &Line, book_quantity: Option<u64>) -> Result<(), Rejection> {
+    pub(in crate::rules) fn check_stock_moves(
+        &mut self,
+        line: &Line,
+        book_quantity: Option<u64>,
+    ) -> Result<(), Rejection> {
         let (mut history, stock) =
             (self.get_count_history(line.item), self.get_stock(line.item).get_lot_quantity(line.lot.as_ref()));
         // The count that has seen a move may have been pending together with this one.
@@ -265,7 +274,7 @@ impl Executor<'_> {
     }
 
     /// Rejects the reversal of the count `sequence` if a later one stands. Even one that matched has confirmed it.
-    pub(super) fn check_last_count(
+    pub(in crate::rules) fn check_last_count(
         &self,
         sequence: u64,
         item: ItemIndex,

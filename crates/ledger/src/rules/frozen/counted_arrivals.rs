@@ -1,13 +1,11 @@
 //! Finds a count that may have seen the goods of a confirmation, a return or a stock move before that was booked.
 
-use std::collections::BTreeMap;
-
 use slotledger_crypto::NodeIndex;
 
-use super::{Executor, book_search::may_include_arrival};
+use crate::rules::Executor;
 use crate::{
     AdminError, Date, ItemIndex, Line, LotCode,
-    state::{Cargo, CountHistory, CountHorizon, Parcel, Stock, UndoRecord, Waybill, WaybillEpochs},
+    state::{Cargo, CountHistory, CountHorizon, Parcel, Stock, UndoRecord, WaybillEpochs},
 };
 
 /// Officers are taken to sign a stock move within this time after its goods have arrived.
@@ -15,9 +13,14 @@ pub(super) const MAX_MOVE_DELAY_DAYS: u16 = 7;
 /// A surplus of up to the stock divided by this is an ordinary weighing difference, and blocks no stock move.
 const ORDINARY_SURPLUS_DIVISOR: u64 = 100;
 
+/// Returns whether a count's `surplus` may be an arrival of `quantity`.
+pub(super) fn may_include_arrival(surplus: u64, quantity: u64) -> bool {
+    surplus > quantity / 2
+}
+
 /// Returns whether the `surplus` of a count of `stock` may include a stock move of `quantity`, if all moves of those
 /// goods can have `total`.
-pub(super) fn may_include_move(surplus: u64, quantity: u64, total: u64, stock: u64) -> bool {
+pub(in crate::rules) fn may_include_move(surplus: u64, quantity: u64, total: u64, stock: u64) -> bool {
     may_include_arrival(surplus, quantity)
         && surplus <= total.saturating_mul(2)
         && surplus > stock / ORDINARY_SURPLUS_DIVISOR
@@ -33,36 +36,9 @@ pub(super) struct Arrival {
 }
 
 impl Executor<'_> {
-    pub(super) fn list_arrivals(&self, lines: &[Line], sender: NodeIndex, waybill: Option<u64>) -> Vec<Arrival> {
-        let mut arrivals = Vec::new();
-        for line in lines {
-            let (route, mut lots) = (((self.depot, sender), line.item), BTreeMap::new());
-            let ids = (route, waybill.unwrap_or(0))..=(route, waybill.unwrap_or(u64::MAX));
-            let mut remainder = line.quantity;
-            for ((_, number), Waybill { sent_on, parcels, .. }) in self.transaction.scan(ids) {
-                let (sent_on, is_released) = self.resolve_waybill_date(sender, number, sent_on);
-                for parcel in parcels.iter().filter(|parcel| line.allows_parcel(parcel)) {
-                    let arrival = lots.entry(parcel.lot_code().cloned()).or_insert_with_key(|lot| Arrival {
-                        line: Line { item: line.item, quantity: 0, lot: lot.clone() },
-                        sent_on,
-                        is_released,
-                    });
-                    arrival.line.quantity = line.quantity.min(arrival.line.quantity + parcel.quantity);
-                    remainder = remainder.saturating_sub(parcel.quantity);
-                }
-            }
-            arrivals.extend(lots.into_values());
-            // A waybill that is pending at the sender may commit before the confirmation.
-            if remainder > 0 {
-                arrivals.push(Arrival { line: line.clone(), sent_on: self.globals.date, is_released: false });
-            }
-        }
-        arrivals
-    }
-
     /// Returns the sequence number of a count that may have taken `cargos` of `sender`'s waybill of `sent_on` into
     /// stock, unless the executing entry denies that. `allows_recount` is as in [`Self::find_counted_arrival`].
-    pub(super) fn find_counted_cargo(
+    pub(in crate::rules) fn find_counted_cargo(
         &self,
         sender: NodeIndex,
         sent_on: Date,
@@ -82,7 +58,7 @@ impl Executor<'_> {
     }
 
     /// Rejects the move of `parcels` to this depot if a recent count has found a surplus of about their quantity.
-    pub(super) fn check_moved_parcels(&self, item: ItemIndex, parcels: &[Parcel]) -> Result<(), AdminError> {
+    pub(in crate::rules) fn check_moved_parcels(&self, item: ItemIndex, parcels: &[Parcel]) -> Result<(), AdminError> {
         let (history, stock) = (self.get_count_history(item), self.get_stock(item));
         for parcel in parcels.iter().filter(|_| self.has_version_3_rules()) {
             let same_parcels = parcels.iter().filter(|other| other.lot_code() == parcel.lot_code());
@@ -112,14 +88,14 @@ impl Executor<'_> {
     }
 
     /// Returns what the suspended and removed depots hold of `lot`, which a count may have seen together with moved goods.
-    pub(super) fn sum_departed_stock(&self, item: ItemIndex, lot: Option<&LotCode>) -> u64 {
+    pub(in crate::rules) fn sum_departed_stock(&self, item: ItemIndex, lot: Option<&LotCode>) -> u64 {
         let depots = (0..self.committee.node_count() as NodeIndex).filter(|&it| !self.committee.members().contains(it));
         depots.filter_map(|depot| self.transaction.get::<Stock>((depot, item))).map(|it| it.get_lot_quantity(lot)).sum()
     }
 
     /// Returns the sequence number and date of the last count whose surplus may include one of `arrivals`. If
     /// `allows_recount`, one later count may have removed that surplus.
-    pub(super) fn find_counted_arrival(&self, arrivals: &[Arrival], allows_recount: bool) -> Option<(u64, Date)> {
+    fn find_counted_arrival(&self, arrivals: &[Arrival], allows_recount: bool) -> Option<(u64, Date)> {
         let find_count = |arrival @ Arrival { line, sent_on, .. }: &Arrival| {
             let lines = arrivals.iter().map(|other| &other.line);
             let total: u64 =
@@ -161,40 +137,14 @@ impl Executor<'_> {
         })
     }
 
-    /// Returns the sequence number and date of the last opening count that was made while one of `arrivals` was in transit,
-    /// and whose increase is at most twice what is in transit now. `allows_recount` is as in [`Self::find_counted_arrival`].
-    pub(super) fn find_opening_count(&self, arrivals: &[Arrival], allows_recount: bool) -> Option<(u64, Date)> {
-        let find_count = |Arrival { line, sent_on, .. }: &Arrival| {
-            let history = self.get_count_history(line.item);
-            let counts = history.iter_counts(line.lot.as_ref()).filter(|count| {
-                let increase = count.get_increase();
-                count.is_opening
-                    && count.has_transit
-                    && may_include_arrival(increase, line.quantity)
-                    && increase / 2 <= self.sum_inbound_quantity(line.item, line.lot.as_ref()).max(line.quantity)
-                    && !(allows_recount
-                        && self.is_surplus_removed(
-                            &history,
-                            &CountHorizon { surplus: increase, ..count.to_horizon() },
-                            line,
-                        ))
-            });
-            counts
-                .map(|count| (count.sequence, self.resolve_date(count.date)))
-                .filter(|(_, date)| date >= sent_on)
-                .max()
-        };
-        arrivals.iter().filter_map(find_count).max()
-    }
-
     /// Returns what is in transit to the depot of `lot`.
-    pub(super) fn sum_inbound_quantity(&self, item: ItemIndex, lot: Option<&LotCode>) -> u64 {
+    pub(in crate::rules) fn sum_inbound_quantity(&self, item: ItemIndex, lot: Option<&LotCode>) -> u64 {
         let parcels = self.iter_inbound_waybills(item).flat_map(|waybill| waybill.parcels);
         parcels.filter(|parcel| parcel.lot_code() == lot).map(|parcel| parcel.quantity).fold(0, u64::saturating_add)
     }
 
     /// Records the number of date corrections before the waybill that the executing entry books.
-    pub(super) fn record_waybill_epoch(&mut self) {
+    pub(in crate::rules) fn record_waybill_epoch(&mut self) {
         let (WaybillEpochs(mut epochs), epoch) =
             (self.transaction.get(self.depot).unwrap_or_default(), self.settings.get_epoch());
         if self.has_version_3_rules() && epochs.last().is_none_or(|&(_, last_epoch)| last_epoch != epoch) {

@@ -1,0 +1,144 @@
+//! A depot's past entries, which only its node stores.
+
+use std::{convert::Infallible, ops::ControlFlow};
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::NodeIndex;
+
+use super::{Preparation, PrepareError};
+use crate::{Block, Date, EncodedEntry, Entry, Execution, Line, Movement, MovementKind};
+
+/// Bounds the time and memory of one request.
+const MAX_VISITED_ENTRIES: usize = 50_000;
+
+/// One of a depot's entries.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PastEntry {
+    /// Its sequence number.
+    pub sequence: u64,
+    /// The ledger's date after its block.
+    pub date: Date,
+    /// What its node knew when it accepted the entry, if it has recorded that.
+    pub acceptance: Option<Acceptance>,
+    /// The entry, if the node still has it.
+    pub entry: Option<EncodedEntry>,
+    /// Its movements, which are none if it was rejected.
+    pub movements: Vec<Movement>,
+}
+
+/// The position of an entry when its node accepted it. While it is pending, the date may change, and entries that the node
+/// generates may overtake it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// The sequence number that it would have had behind the node's queue.
+    pub sequence: u64,
+    /// The ledger's date.
+    pub date: Date,
+}
+
+/// The committed entries of one depot.
+pub trait DepotHistory {
+    /// A failure of the storage.
+    type Error;
+
+    /// Calls `visit` with the entries below `end_sequence`, newest first, until it breaks. Entries that nodes generate may
+    /// be omitted. Returns `false` if it had to stop before an entry that is not stored.
+    fn visit_entries(
+        &self,
+        end_sequence: u64,
+        visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
+    ) -> Result<bool, Self::Error>;
+}
+
+/// A complete history, oldest first.
+impl DepotHistory for [PastEntry] {
+    type Error = Infallible;
+
+    fn visit_entries(
+        &self,
+        end_sequence: u64,
+        visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
+    ) -> Result<bool, Infallible> {
+        _ = self.iter().rev().filter(|entry| entry.sequence < end_sequence).cloned().try_for_each(visit);
+        Ok(true)
+    }
+}
+
+/// Why a search through the history has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum SearchEnd {
+    /// The visitor needed no more, or has seen the depot's first entry.
+    Complete,
+    /// The next entry is not stored.
+    Gap,
+    /// It has visited [`MAX_VISITED_ENTRIES`].
+    Limit,
+}
+
+impl PastEntry {
+    /// Returns `depot`'s entries in `block`, which has led to `execution`.
+    pub fn list_entries(block: &Block, execution: &Execution, depot: NodeIndex) -> Vec<Self> {
+        let entries = block.iter_entries().enumerate().filter(|(_, (other, _))| *other == depot);
+        let create_entry = |(index, (_, entry)): (usize, (_, &EncodedEntry))| {
+            let movements = &execution.movements[execution.movements.partition_point(|it| it.entry_index < index)..];
+            Self {
+                sequence: execution.sequences[index],
+                date: execution.date(),
+                acceptance: None,
+                entry: Some(entry.clone()),
+                movements: movements.iter().take_while(|movement| movement.entry_index == index).cloned().collect(),
+            }
+        };
+        entries.map(create_entry).collect()
+    }
+
+    /// Returns the earliest sequence number and date that the entry has had.
+    pub(super) fn get_acceptance(&self) -> Acceptance {
+        let Acceptance { sequence, date } =
+            self.acceptance.unwrap_or(Acceptance { sequence: self.sequence, date: self.date });
+        Acceptance { sequence: sequence.min(self.sequence), date: date.min(self.date) }
+    }
+
+    /// Iterates over the movements that changed the stock of `line`'s item and lot.
+    pub(super) fn iter_movements(&self, line: &Line) -> impl Iterator<Item = &Movement> {
+        self.movements.iter().filter(|movement| {
+            (movement.item, &movement.lot) == (line.item, &line.lot)
+                && !matches!(movement.kind, MovementKind::TransitLoss | MovementKind::OverAllowance)
+        })
+    }
+
+    /// Returns whether the entry carried an operation of officers, whose movements are not the depot's own.
+    pub(super) fn is_operation(&self) -> bool {
+        match &self.entry {
+            Some(entry) => matches!(entry.decode(), Entry::Admin(_)),
+            None => self.movements.windows(2).any(|pair| pair[0].depot != pair[1].depot),
+        }
+    }
+}
+
+impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
+    /// Visits the committed entries below `end_sequence`, newest first.
+    pub(super) fn visit_history(
+        &self,
+        end_sequence: u64,
+        mut visit: impl FnMut(PastEntry) -> ControlFlow<()>,
+    ) -> Result<SearchEnd, PrepareError<H::Error>> {
+        let (mut visited_count, mut date) = (0, self.ledger.date());
+        let end_sequence = end_sequence.min(self.committed_ledger.get_next_sequence(self.depot));
+        let is_complete = self.history.visit_entries(end_sequence, &mut |entry| {
+            visited_count += 1;
+            // Officers may have set the date back since.
+            date = date.min(entry.date);
+            if visited_count > MAX_VISITED_ENTRIES {
+                ControlFlow::Break(())
+            } else {
+                visit(PastEntry { date, ..entry })
+            }
+        });
+        Ok(match is_complete.map_err(PrepareError::History)? {
+            false => SearchEnd::Gap,
+            true if visited_count > MAX_VISITED_ENTRIES => SearchEnd::Limit,
+            true => SearchEnd::Complete,
+        })
+    }
+}

@@ -1,0 +1,154 @@
+//! Turns a request into the entry that a node queues, or into a question about a fact that the request does not state.
+//!
+//! A depot's entries execute in the order of its queue, so the ledger after that queue is the one that the entry meets.
+
+mod count;
+mod cut_off;
+mod history;
+mod movement;
+mod statements;
+mod wording;
+
+use std::collections::BTreeMap;
+
+use slotledger_crypto::NodeIndex;
+
+pub use self::history::{Acceptance, DepotHistory, PastEntry};
+use crate::{
+    EncodeError, EncodedEntry, Entry, EntryRequest, Ledger, Movement, MovementKind, OccurredOn, Question, Rejection,
+    RequestError,
+    entry::{Answers, Facts},
+    rules::{Preview, Timing},
+    state::Goods,
+    version::FACTS_RULE_VERSION,
+};
+
+/// Why a request has become no entry. Nothing is recorded.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PrepareError<E> {
+    /// The request is malformed.
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    /// The request needs an answer.
+    #[error(transparent)]
+    Question(#[from] Question),
+    /// No answer can make the entry right. [`Rejection::describe`] gives the reason.
+    #[error(transparent)]
+    Refused(#[from] Rejection),
+    /// The history could not be read.
+    #[error(transparent)]
+    History(E),
+}
+
+impl<E> From<EncodeError> for PrepareError<E> {
+    fn from(error: EncodeError) -> Self {
+        Self::Request(error.into())
+    }
+}
+
+/// One request with everything that decides its entry.
+struct Preparation<'a, H: ?Sized> {
+    depot: NodeIndex,
+    request: &'a EntryRequest,
+    /// The request's entry without facts.
+    entry: Entry,
+    committed_ledger: &'a Ledger,
+    /// The ledger after the queued entries, with rule version 4.
+    ledger: Ledger,
+    /// Oldest first, with their predicted sequence numbers and movements.
+    queued_entries: Vec<PastEntry>,
+    history: &'a H,
+}
+
+impl Ledger {
+    /// Returns the entry that `depot` must queue for `request` behind its `queued_entries`.
+    ///
+    /// An entry that will be rejected for a reason that has nothing to do with counts is returned too.
+    pub fn prepare_entry<H: DepotHistory + ?Sized>(
+        &self,
+        depot: NodeIndex,
+        queued_entries: &[EncodedEntry],
+        request: &EntryRequest,
+        history: &H,
+    ) -> Result<EncodedEntry, PrepareError<H::Error>> {
+        let plain_entry = self.resolve_request(request)?;
+        let (entry, facts) = (plain_entry.decode(), request.get_stated_facts());
+        let is_live = Timing::from_entry(&entry, &facts).occurred_on == OccurredOn::Now;
+        if is_live && !matches!(entry, Entry::Return { .. }) {
+            return Ok(plain_entry);
+        }
+        let (state, movements) = self.create_executor().preview_entries(depot, queued_entries);
+        let next_ledger = self.replace_unhashed_state(state);
+        let has_earlier_rules = self.rule_version() < FACTS_RULE_VERSION;
+        let ledger = match has_earlier_rules {
+            true => self.replace_unhashed_state(next_ledger.create_executor().preview_upgrade()),
+            false => next_ledger.clone(),
+        };
+        let queued_entries = (self.get_next_sequence(depot)..).zip(queued_entries).zip(movements);
+        let queued_entries = Vec::from_iter(queued_entries.map(|((sequence, entry), movements)| PastEntry {
+            sequence,
+            date: self.date(),
+            acceptance: None,
+            entry: Some(entry.clone()),
+            movements,
+        }));
+        let preparation =
+            Preparation { depot, request, entry, committed_ledger: self, ledger, queued_entries, history };
+        let facts = match preparation.entry {
+            Entry::Count { ref line, book_quantity, .. } => preparation.prepare_count(line, book_quantity, facts)?,
+            _ => preparation.prepare_movement(facts)?,
+        };
+        match has_earlier_rules {
+            true => preparation.convert_to_earlier_rules(&facts, &next_ledger),
+            false => Ok(preparation.entry.encode_with_facts(&facts)?),
+        }
+    }
+
+    /// Returns the ledger that `entries` of `depot` would lead to in the next block. Its height and hashes are unchanged,
+    /// so it serves only for queries and predictions.
+    pub fn preview_entries(&self, depot: NodeIndex, entries: &[EncodedEntry]) -> Self {
+        self.replace_unhashed_state(self.create_executor().preview_entries(depot, entries).0)
+    }
+}
+
+impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
+    /// Executes the entry with `facts` after the queue. A date that has not come is refused, because it is a typing error.
+    fn preview_entry(&self, facts: &Facts) -> Result<Preview, PrepareError<H::Error>> {
+        let preview = self.ledger.create_executor().preview_entry(self.depot, &self.entry.encode_with_facts(facts)?);
+        match preview.outcome.rejection() {
+            Some(rejection @ Rejection::FutureDate { .. }) => Err(rejection.clone().into()),
+            _ => Ok(preview),
+        }
+    }
+
+    /// Returns the entry without `facts`, which the rules of `next_ledger` lack, unless that would change its effect.
+    fn convert_to_earlier_rules(
+        &self,
+        facts: &Facts,
+        next_ledger: &Ledger,
+    ) -> Result<EncodedEntry, PrepareError<H::Error>> {
+        let mut entry = self.entry.clone();
+        let has_answer = facts.answers != Answers::None || facts.receiver_end_sequence.is_some();
+        if let Entry::Reverse { ignores_later_counts, .. } | Entry::Return { ignores_later_counts, .. } = &mut entry {
+            *ignores_later_counts |= has_answer && next_ledger.rule_version() == FACTS_RULE_VERSION - 1;
+        }
+        let (entry, expected) = (entry.encode()?, self.preview_entry(facts)?);
+        let actual = next_ledger.create_executor().preview_entry(self.depot, &entry);
+        let is_equivalent =
+            expected.outcome.is_applied() && sum_changes(&actual.movements) == sum_changes(&expected.movements);
+        if actual.outcome.is_applied() && !is_equivalent || facts.answers.has_counted_goods() {
+            return Err(RequestError::NewerRulesRequired(self.request.kind, FACTS_RULE_VERSION).into());
+        }
+        Ok(entry)
+    }
+}
+
+/// Returns the change of the stock by `movements`.
+fn sum_changes(movements: &[Movement]) -> BTreeMap<Goods, i128> {
+    let mut changes = BTreeMap::new();
+    for movement in movements.iter().filter(|movement| movement.kind != MovementKind::TransitLoss) {
+        *changes.entry((movement.item, movement.lot.clone())).or_default() += i128::from(movement.quantity);
+    }
+    changes.retain(|_, change| *change != 0);
+    changes
+}

@@ -1,0 +1,223 @@
+//! The questions about a movement, a return or a reversal that the last count may already reflect.
+
+use std::ops::ControlFlow;
+
+use serde_json::json;
+
+use super::{
+    DepotHistory, Preparation, PrepareError,
+    history::SearchEnd,
+    statements::{Doubt, FIRST_OTHER_ID, Wording},
+    wording::{describe_count, describe_goods, name_goods},
+};
+use crate::{
+    Answer, Entry, ItemIndex, LotCode, MovementKind, Question, Rejection,
+    entry::{Answers, Facts},
+    rules::{Document, Order, UndecidedGoods},
+    state::CountOrigin,
+};
+
+/// An answer for each undecided item and lot, and the doubts for which that is provisional.
+type CollectedAnswers = (Vec<bool>, Vec<Doubt>);
+
+impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
+    /// Adds to the stated `facts` the answers that the entry's execution needs.
+    pub(super) fn prepare_movement(&self, mut facts: Facts) -> Result<Facts, PrepareError<H::Error>> {
+        // Counted goods need no stock, so this execution meets every question that any of the answers leads to.
+        let has_counted_ids = self.request.counted_sequences.as_ref().is_some_and(|ids| !ids.is_empty());
+        let is_load = matches!(self.entry, Entry::Return { counterparty: Some(_), .. });
+        let answers = match facts.answers {
+            _ if is_load => Answers::None,
+            _ if has_counted_ids => Answers::All(true),
+            ref answers => answers.clone(),
+        };
+        let preview = self.preview_entry(&Facts { answers, ..facts.clone() })?;
+        let document = &preview.document;
+        if let Some((item, lots)) = &document.missing_lot {
+            return Err(self.create_lot_question(*item, lots).into());
+        }
+        if preview.outcome.rejection().is_some_and(|it| !matches!(it, Rejection::AnswerRequired(_))) {
+            return Ok(facts);
+        }
+        let (answers, doubts) = self.collect_answers(document)?;
+        facts.receiver_end_sequence = self.check_receiver(document, self.has_open_goods(document))?;
+        if !doubts.is_empty() {
+            return Err(self.request.create_question(self.get_wording(document), &doubts).into());
+        }
+        let is_needed = |(undecided, &answer): (&UndecidedGoods, &bool)| answer || undecided.order == Order::Open;
+        facts.answers = match answers[..] {
+            _ if facts.answers == Answers::IgnoreCounts => Answers::IgnoreCounts,
+            _ if !document.undecided_goods.iter().zip(&answers).any(is_needed) => Answers::None,
+            [first, ..] if answers.iter().all(|&answer| answer == first) => Answers::All(first),
+            _ => Answers::Each(answers),
+        };
+        Ok(facts)
+    }
+
+    fn has_open_goods(&self, document: &Document) -> bool {
+        document.undecided_goods.iter().any(|undecided| undecided.order != Order::Presumed)
+    }
+
+    fn collect_answers(&self, document: &Document) -> Result<CollectedAnswers, PrepareError<H::Error>> {
+        let mut orders = Vec::with_capacity(document.undecided_goods.len());
+        for undecided in &document.undecided_goods {
+            let is_unlogged = undecided.count.origin == CountOrigin::EarlierRules { is_logged: false };
+            let needs_history =
+                undecided.order == Order::Possible || is_unlogged && self.request.is_counted == Some(true);
+            orders.push(match undecided.order {
+                _ if needs_history && !self.may_have_count(undecided, document)? => {
+                    Order::Decided { is_counted: false }
+                }
+                Order::Possible => Order::Open,
+                order => order,
+            });
+        }
+        // An answer to a question says nothing about the goods that the question did not name.
+        let has_open_order = orders.contains(&Order::Open);
+        let (request, mut doubts) = (self.request, Vec::new());
+        let answers =
+            document.undecided_goods.iter().zip(orders).zip(FIRST_OTHER_ID..).map(|((it, order), other_id)| {
+                let id = if it.count.origin == CountOrigin::Count { it.count.sequence } else { other_id };
+                let follows_count = it.count.origin != CountOrigin::EarlierRules { is_logged: false }
+                    && request.after_sequence >= Some(it.count.sequence);
+                let answer = match order {
+                    Order::Decided { is_counted } => Some(is_counted),
+                    Order::Presumed => {
+                        request.find_listed_answer(id).or(Some(!has_open_order && request.is_counted == Some(true)))
+                    }
+                    Order::Possible | Order::Open => request
+                        .find_listed_answer(id)
+                        .or(follows_count.then_some(false))
+                        .or(request.get_general_answer()),
+                };
+                answer.unwrap_or_else(|| {
+                    doubts.push(Doubt { id, description: self.describe_undecided_goods(it, document) });
+                    false
+                })
+            });
+        Ok((answers.collect(), doubts))
+    }
+
+    /// Returns whether an earlier rule version may have a standing count of `undecided` that the entry precedes.
+    fn may_have_count(&self, undecided: &UndecidedGoods, document: &Document) -> Result<bool, PrepareError<H::Error>> {
+        let (first_sequence, mut has_count) = (document.timing.target_sequence.map_or(0, |it| it + 1), false);
+        let mut visit = |entry: &super::PastEntry| {
+            if !(first_sequence..undecided.count.end_sequence).contains(&entry.sequence) {
+                return if entry.sequence < first_sequence {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                };
+            }
+            has_count |= self.ledger.get_reversing_sequence(self.depot, entry.sequence).is_none()
+                && entry.movements.iter().any(|movement| {
+                    (movement.kind, movement.is_reversal) == (MovementKind::CountAdjustment, false)
+                        && (movement.item, &movement.lot) == (undecided.goods.0, &undecided.goods.1)
+                });
+            if has_count { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let search_end = match self.queued_entries.iter().rev().try_for_each(&mut visit) {
+            ControlFlow::Break(()) => SearchEnd::Complete,
+            ControlFlow::Continue(()) => self.visit_history(undecided.count.end_sequence, |entry| visit(&entry))?,
+        };
+        Ok(has_count || search_end != SearchEnd::Complete)
+    }
+
+    /// Returns the bound for the receiver's counts that the request states to lack the goods that their sender takes back.
+    /// If `has_own_doubt`, `is_counted: true` is about the sender's own count.
+    fn check_receiver(&self, document: &Document, has_own_doubt: bool) -> Result<Option<u64>, PrepareError<H::Error>> {
+        let (request, loads) = (self.request, &document.undecided_loads);
+        let (Some(first_load), Some(waybill)) = (loads.first(), document.timing.target_sequence) else {
+            return Ok(None);
+        };
+        let shipment = self.ledger.create_executor().get_shipment(self.depot, waybill);
+        let receiver = shipment.expect("a load is on a waybill").receiver;
+        let answer = request.is_counted.filter(|&is_counted| !is_counted || !has_own_doubt);
+        match request.is_counted_by_receiver.or(answer).or(request.ignore_later_counts.then_some(false)) {
+            Some(false) => Ok(loads.iter().map(|load| load.count.sequence + 1).max()),
+            Some(true) => Err(Rejection::LoadCounted { receiver, sequence: first_load.count.sequence }.into()),
+            None => {
+                let name = self.ledger.catalog().get_depot_name(receiver);
+                let descriptions = Vec::from_iter(loads.iter().map(|it| self.describe_undecided_goods(it, document)));
+                let text = format!(
+                    "The load of waybill {waybill} may have been at {name} when that depot counted: {}. Did that count \
+                     include the load?",
+                    descriptions.join("; ")
+                );
+                let labels =
+                    [format!("Yes; {name} must book the return"), format!("No, {name} did not count the load")];
+                let answers = labels.into_iter().zip([true, false]).map(|(label, is_counted)| match has_own_doubt {
+                    true => Answer::new(label, json!({"is_counted_by_receiver": is_counted})),
+                    false => {
+                        Answer::new(label, json!({"is_counted_by_receiver": is_counted, "is_counted": is_counted}))
+                    }
+                });
+                Err(Question::new("counted_by_receiver", text, answers).into())
+            }
+        }
+    }
+
+    fn describe_undecided_goods(&self, undecided: &UndecidedGoods, document: &Document) -> String {
+        let UndecidedGoods { goods: (item, lot), quantity, count, .. } = undecided;
+        let goods = describe_goods(self.ledger.catalog(), *item, lot.as_ref(), quantity.unsigned_abs());
+        let is_correction = matches!(self.entry, Entry::Reverse { .. }) && document.undecided_loads.is_empty();
+        let direction = if !is_correction {
+            ""
+        } else if *quantity > 0 {
+            " more"
+        } else {
+            " less"
+        };
+        format!("{goods}{direction}, and {}", describe_count(count))
+    }
+
+    fn get_wording(&self, document: &Document) -> Wording<'static> {
+        let is_increase = document.undecided_goods.iter().any(|undecided| undecided.quantity > 0);
+        match self.entry {
+            Entry::Return { counterparty: Some(_), .. } => Wording {
+                code: "counted_load",
+                text: "This load may have been here during a count. Did that count include the load?",
+                labels: ["Yes, the load was counted", "No, it was not counted"],
+            },
+            _ if document.timing.target_sequence.is_some() && is_increase => Wording {
+                code: "counted_reversal",
+                text: "These goods were booked out before a count. Were they here when it was taken?",
+                labels: [
+                    "Yes, they never left, or were back by then",
+                    "No, they were away, or will be booked out again",
+                ],
+            },
+            _ if document.timing.target_sequence.is_some() => Wording {
+                code: "counted_reversal",
+                text: "These goods were booked in before a count. Were they missing when it was taken?",
+                labels: ["Yes, they never came, or had left by then", "No, they were here and were counted"],
+            },
+            _ if is_increase => Wording {
+                code: "counted_goods",
+                text: "Did these goods arrive before the count?",
+                labels: ["Yes, they were counted", "No, they arrived after the count"],
+            },
+            _ => Wording {
+                code: "counted_goods",
+                text: "Were these goods already gone when the count was taken?",
+                labels: ["Yes, they were gone before the count", "No, they were counted and left after it"],
+            },
+        }
+    }
+
+    /// Returns the question which of `lots` the request's first line of `item` without a lot is.
+    fn create_lot_question(&self, item: ItemIndex, lots: &[LotCode]) -> Question {
+        let catalog = self.ledger.catalog();
+        let create_answer = |lot: &LotCode| {
+            let fields = self.request.lines.clone().map_or(json!({"lot": lot}), |mut lines| {
+                let line = lines.iter_mut().find(|it| it.lot.is_none() && catalog.find_item(&it.item) == Some(item));
+                line.expect("the entry has a line without a lot").lot = Some(lot.clone());
+                json!({"lines": lines})
+            });
+            Answer::new(format!("Lot {lot}"), fields)
+        };
+        let text =
+            format!("Which lot of {} was it? The depot has held more than one since.", name_goods(catalog, item, None));
+        Question::new("lot", text, lots.iter().map(create_answer))
+    }
+}

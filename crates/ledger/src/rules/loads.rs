@@ -1,0 +1,281 @@
+//! Goods that a depot may have counted although none of its own entries has booked them: the load of an open waybill,
+//! and stock that officers move.
+
+use slotledger_crypto::NodeIndex;
+
+use super::{
+    Executor,
+    reclassification::{Document, Order, Timing, UndecidedGoods},
+    stock::Cause,
+    transfers::create_cause,
+};
+use crate::{
+    AdminError, ItemIndex, LotCode, MovementKind, OccurredOn, Rejection,
+    entry::{Answers, Facts},
+    state::{
+        CancelledArrivals, Cargo, CountEffects, CountHistory, CountOrigin, DepotRecord, ExternalChange,
+        ExternalChangeKind, ExternalChanges, LastCount, Parcel, WaybillFacts,
+    },
+};
+
+const MAX_EXTERNAL_CHANGES: usize = 64;
+
+/// What officers state about a stock move.
+#[derive(Clone, Copy)]
+pub(super) struct MoveStatement<'a> {
+    pub is_counted: bool,
+    /// If not empty, `is_counted` holds for these items, and no count includes the others.
+    pub items: &'a [ItemIndex],
+}
+
+impl Executor<'_> {
+    /// Records the position of the executing entry's waybill among the entries of its `receiver`.
+    pub(super) fn record_waybill_facts(&mut self, receiver: NodeIndex) {
+        let facts = WaybillFacts {
+            receiver_end_sequence: self.get_stored_end_sequence(receiver),
+            counted_goods: std::mem::take(&mut self.document.effects.counted_goods),
+        };
+        self.transaction.put((self.depot, self.depot_record.next_sequence), &facts);
+    }
+
+    fn get_stored_end_sequence(&self, depot: NodeIndex) -> u64 {
+        self.transaction.get::<DepotRecord>(depot).map_or(0, |record| record.next_sequence)
+    }
+
+    /// Returns what is known about whether `receiver`'s last count included `parcel` of `cargo` from `sender`.
+    fn find_load_order(
+        &self,
+        (sender, receiver): (NodeIndex, NodeIndex),
+        cargo: &Cargo,
+        parcel: &Parcel,
+    ) -> Option<(LastCount, Order)> {
+        let count = self.find_last_count(receiver, cargo.item, parcel.lot_code())?;
+        let facts: Option<WaybillFacts> = self.transaction.get((sender, cargo.waybill));
+        let is_earlier_count = matches!(count.origin, CountOrigin::EarlierRules { .. });
+        let order = if self.document.timing.precedes_count(count.dates) == Some(true) {
+            // The load had left again.
+            Order::Decided { is_counted: false }
+        } else if facts
+            .map_or(count.get_load_end() > 0, |it| !is_earlier_count && it.receiver_end_sequence < count.get_load_end())
+        {
+            count.get_open_order(None)
+        } else {
+            Order::Presumed
+        };
+        Some((count, order))
+    }
+
+    /// Takes those of `cargos` from the stock that the depot has counted, and now returns to `sender`.
+    pub(super) fn remove_counted_loads(&mut self, sender: NodeIndex, cargos: &[Cargo]) -> Result<(), Rejection> {
+        for cargo @ &Cargo { waybill, item, ref parcels } in cargos {
+            let mut counted_parcels = Vec::new();
+            for parcel in parcels {
+                let Some((count, order)) = self.find_load_order((sender, self.depot), cargo, parcel) else { continue };
+                let goods = (item, parcel.lot_code().cloned());
+                // An unanswered question must not fail for lack of stock.
+                if self.document.decide_order(goods, -(parcel.quantity as i64), count, order)
+                    && self.document.facts.answers != Answers::None
+                {
+                    self.make_count_irreversible(item, parcel.lot_code());
+                    counted_parcels.push(parcel.clone());
+                }
+            }
+            if !counted_parcels.is_empty() {
+                self.remove_parcels(item, &counted_parcels, MovementKind::CountAdjustment.into())?;
+                self.document.effects.removed_loads.push(Cargo { waybill, item, parcels: counted_parcels });
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives back what the return `sequence` took from the stock, unless a later count reflects that.
+    pub(super) fn restore_counted_loads(&mut self, sequence: u64) -> Result<(), Rejection> {
+        let effects: CountEffects = self.transaction.get((self.depot, sequence)).unwrap_or_default();
+        for Cargo { item, parcels, .. } in effects.removed_loads {
+            for parcel in self.apply_expiry_changes(sequence, item, &parcels)? {
+                if !self.decide_last_count(item, parcel.lot_code(), parcel.quantity as i64) {
+                    self.add_stock(item, &[parcel], Cause::create_reversal(MovementKind::CountAdjustment))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Records at `receiver` that the depot takes `cargos` back, and which of them a count there may include.
+    pub(super) fn cancel_loads(&mut self, receiver: NodeIndex, cargos: &[Cargo]) {
+        for cargo in cargos {
+            for parcel in &cargo.parcels {
+                if let Some((count, order @ (Order::Open | Order::Possible))) =
+                    self.find_load_order((self.depot, receiver), cargo, parcel)
+                {
+                    let (goods, quantity) = ((cargo.item, parcel.lot_code().cloned()), parcel.quantity as i64);
+                    self.document.undecided_loads.push(UndecidedGoods { goods, quantity, count, order });
+                }
+                let kind = ExternalChangeKind::CancelledLoad { waybill: cargo.waybill };
+                let change =
+                    self.create_external_change(kind, self.depot, parcel, self.get_stored_end_sequence(receiver));
+                self.record_external_change(receiver, cargo.item, change);
+            }
+        }
+    }
+
+    /// Records that the depot's `cargos` are in transit to `receiver` again.
+    pub(super) fn reopen_loads(&mut self, receiver: NodeIndex, cargos: &[Cargo]) {
+        for &Cargo { waybill, item, .. } in cargos {
+            let mut record = self.get_external_changes(receiver, item);
+            let load = (self.depot, ExternalChangeKind::CancelledLoad { waybill });
+            let changes = record.changes.iter_mut().filter(|change| (change.other_depot, change.kind) == load);
+            changes.for_each(|change| change.kind = ExternalChangeKind::NoEffect);
+            self.transaction.put((receiver, item), &record);
+        }
+    }
+
+    /// Moves `stocks`, which `from` no longer holds, to `to`. They are a count of zero at `from`, and an undated arrival.
+    pub(super) fn move_parcels(
+        &mut self,
+        (from, to): (NodeIndex, NodeIndex),
+        stocks: &[(ItemIndex, Vec<Parcel>)],
+        statement: Option<MoveStatement>,
+    ) -> Result<(), AdminError> {
+        let stored_end_sequence = self.get_stored_end_sequence(to);
+        let end_sequence = if self.depot == to { self.depot_record.next_sequence } else { stored_end_sequence };
+        let submitting_depot = std::mem::replace(&mut self.depot, to);
+        let result = self.list_counted_items(stocks, statement).and_then(|counted_items| {
+            for &(item, ref parcels) in stocks {
+                self.depot = from;
+                self.record_parcels(item, parcels, -1, create_cause(MovementKind::TransferOut, to, false));
+                parcels.iter().for_each(|parcel| self.record_departure(item, parcel, to));
+                self.depot = to;
+                let is_counted = |goods: &(ItemIndex, Option<LotCode>)| counted_items.contains(goods);
+                for parcel in parcels {
+                    let is_counted = is_counted(&(item, parcel.lot_code().cloned()));
+                    self.record_arrival(item, parcel, is_counted, (from, end_sequence))?;
+                }
+            }
+            Ok(())
+        });
+        (self.depot, self.document) = (submitting_depot, Document::default());
+        result
+    }
+
+    /// Returns the goods of `stocks` that the depot's last counts include.
+    fn list_counted_items(
+        &mut self,
+        stocks: &[(ItemIndex, Vec<Parcel>)],
+        statement: Option<MoveStatement>,
+    ) -> Result<Vec<(ItemIndex, Option<LotCode>)>, AdminError> {
+        let timing = Timing { occurred_on: OccurredOn::Unknown, target_sequence: None };
+        self.document = Document { timing, facts: Facts::default(), ..Document::default() };
+        for (item, parcels) in stocks {
+            parcels.iter().for_each(|parcel| _ = self.decide_last_count(*item, parcel.lot_code(), 0));
+        }
+        let mut undecided_goods = std::mem::take(&mut self.document).undecided_goods;
+        // A statement is about the counts that may have preceded documents, or else about all.
+        let first_open_goods = undecided_goods.iter().find(|undecided| undecided.order == Order::Open).cloned();
+        match (statement, first_open_goods) {
+            (Some(MoveStatement { is_counted: false, .. }), _) | (None, None) => undecided_goods.clear(),
+            (Some(MoveStatement { items: items @ [_, ..], .. }), _) => {
+                undecided_goods.retain(|undecided| items.contains(&undecided.goods.0));
+            }
+            (Some(_), Some(_)) => undecided_goods.retain(|undecided| undecided.order == Order::Open),
+            (Some(_), None) => {
+                undecided_goods.retain(|it| it.count.origin != CountOrigin::EarlierRules { is_logged: false });
+            }
+            (None, Some(UndecidedGoods { goods: (item, _), count, .. })) => {
+                return Err(AdminError::Invalid(format!(
+                    "{} counted {} in entry {} while documents were unbooked; propose the move again with --is-counted \
+                     true if that count included the moved goods, or else with --is-counted false",
+                    self.catalog.get_depot_name(self.depot),
+                    self.catalog.items[usize::from(item)].get_name(),
+                    count.sequence
+                )));
+            }
+        }
+        Ok(undecided_goods.into_iter().map(|undecided| undecided.goods).collect())
+    }
+
+    fn record_departure(&mut self, item: ItemIndex, parcel: &Parcel, destination: NodeIndex) {
+        let (end_sequence, today) = (self.get_stored_end_sequence(self.depot), self.globals.date);
+        let change = self.create_external_change(ExternalChangeKind::Departure, destination, parcel, end_sequence);
+        self.record_external_change(self.depot, item, change);
+        self.record_emptied_lots(item, std::slice::from_ref(parcel), &self.get_stock(item));
+        let load_end = self.find_last_count(self.depot, item, parcel.lot_code()).map_or(0, |it| it.get_load_end());
+        let count = LastCount {
+            origin: CountOrigin::StockMove { load_end },
+            sequence: end_sequence,
+            end_sequence,
+            uncertain_entry_count: 0,
+            counted_ranges: Vec::new(),
+            // The goods may have left on any day before officers signed the move.
+            dates: (today, today),
+            epoch: self.settings.get_epoch(),
+            has_unbooked_documents: true,
+            external_change_count: self.get_external_changes(self.depot, item).count_all(),
+            is_reversible: true,
+        };
+        self.replace_last_count(item, parcel.lot_code(), Some(count));
+    }
+
+    fn record_arrival(
+        &mut self,
+        item: ItemIndex,
+        parcel: &Parcel,
+        is_counted: bool,
+        (source, end_sequence): (NodeIndex, u64),
+    ) -> Result<(), AdminError> {
+        let cause = create_cause(MovementKind::TransferIn, source, false);
+        if is_counted {
+            self.reclassify_parcel(item, parcel, 1, cause);
+        } else {
+            self.add_stock_within(item, std::slice::from_ref(parcel), cause, usize::MAX)
+                .map_err(|rejection| AdminError::Invalid(rejection.to_string()))?;
+        }
+        let kind = if is_counted { ExternalChangeKind::NoEffect } else { ExternalChangeKind::Arrival };
+        self.record_external_change(self.depot, item, self.create_external_change(kind, source, parcel, end_sequence));
+        Ok(())
+    }
+
+    fn create_external_change(
+        &self,
+        kind: ExternalChangeKind,
+        other_depot: NodeIndex,
+        parcel: &Parcel,
+        end_sequence: u64,
+    ) -> ExternalChange {
+        let (lot, quantity, date) = (parcel.lot_code().cloned(), parcel.quantity, self.get_ledger_date());
+        ExternalChange { kind, other_depot, lot, quantity, end_sequence, date }
+    }
+
+    fn record_external_change(&mut self, depot: NodeIndex, item: ItemIndex, change: ExternalChange) {
+        let mut record = self.get_external_changes(depot, item);
+        record.changes.push(change);
+        let excess_count = record.changes.len().saturating_sub(MAX_EXTERNAL_CHANGES);
+        record.evicted_count += record.changes.drain(..excess_count).count() as u64;
+        self.transaction.put((depot, item), &record);
+    }
+
+    /// Returns the record of `depot` and `item`, or else what rule version 3 has recorded.
+    pub fn get_external_changes(&self, depot: NodeIndex, item: ItemIndex) -> ExternalChanges {
+        self.transaction.get((depot, item)).unwrap_or_else(|| {
+            let history: CountHistory = self.transaction.get((depot, item)).unwrap_or_default();
+            let CancelledArrivals(arrivals) = self.transaction.get((depot, item)).unwrap_or_default();
+            let loads = arrivals.into_iter().map(|arrival| ExternalChange {
+                kind: ExternalChangeKind::CancelledLoad { waybill: arrival.waybill },
+                other_depot: arrival.sender,
+                lot: arrival.lot,
+                quantity: arrival.quantity,
+                end_sequence: 0,
+                date: arrival.date,
+            });
+            let moves = history.stock_moves.into_iter().map(|stock_move| ExternalChange {
+                kind: if stock_move.quantity > 0 { ExternalChangeKind::Arrival } else { ExternalChangeKind::Departure },
+                other_depot: stock_move.from,
+                lot: stock_move.lot,
+                quantity: stock_move.quantity.unsigned_abs(),
+                end_sequence: stock_move.sequence,
+                date: stock_move.date,
+            });
+            ExternalChanges { evicted_count: 0, changes: loads.chain(moves).collect() }
+        })
+    }
+}

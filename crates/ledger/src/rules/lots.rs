@@ -1,0 +1,85 @@
+//! The lots that a depot has held. The order of expiry selects a lot only for goods that leave now.
+
+use std::collections::BTreeSet;
+
+use super::{Executor, Order, stock::Cause};
+use crate::{
+    Date, ItemIndex, Line, LotCode, MovementKind, OccurredOn, Rejection,
+    state::{EmptiedLots, Lot, LotHistory, Parcel, Stock},
+};
+
+const MAX_EMPTIED_LOTS: usize = 64;
+
+impl Executor<'_> {
+    /// Records the lots of `parcels` of which `stock` has nothing.
+    pub(super) fn record_emptied_lots(&mut self, item: ItemIndex, parcels: &[Parcel], stock: &Stock) {
+        let lots = parcels.iter().filter_map(|parcel| parcel.lot.as_ref());
+        for lot in lots.filter(|lot| stock.get_lot_quantity(Some(&lot.code)) == 0) {
+            let mut record: EmptiedLots = self.transaction.get((self.depot, item)).unwrap_or_default();
+            record.lots.retain(|(other, _)| other.code != lot.code);
+            record.lots.push((lot.clone(), self.get_ledger_date()));
+            if record.lots.len() > MAX_EMPTIED_LOTS {
+                record.horizon = Some(record.lots.remove(0).1);
+            }
+            self.transaction.put((self.depot, item), &record);
+        }
+    }
+
+    /// Returns the lot `code` with its expiry date, if the depot holds it or has held it.
+    pub(super) fn find_lot(&self, item: ItemIndex, code: &LotCode) -> Option<Lot> {
+        self.list_lots_since(item, Date::default()).0.into_iter().find(|lot| lot.code == *code)
+    }
+
+    /// Returns the lots of `item` that the depot may have held since `date`, and whether there can be no other.
+    fn list_lots_since(&self, item: ItemIndex, date: Date) -> (Vec<Lot>, bool) {
+        let EmptiedLots { lots: emptied_lots, horizon } = self.transaction.get((self.depot, item)).unwrap_or_default();
+        let is_since_date = |recorded_date| self.resolve_date(recorded_date) >= date;
+        let mut lots = Vec::from_iter(self.get_stock(item).parcels.into_iter().filter_map(|parcel| parcel.lot));
+        lots.extend(emptied_lots.into_iter().rev().filter(|&(_, date)| is_since_date(date)).map(|(lot, _)| lot));
+        let precedes_upgrade = self.get_count_rules_start().date.is_some_and(is_since_date);
+        if precedes_upgrade {
+            let history: LotHistory = self.transaction.get((self.depot, item)).unwrap_or_default();
+            lots.extend(history.withdrawals.into_iter().rev().map(|(lot, _)| lot));
+            let parcels = self.scan_undo_log(self.depot).flat_map(|(_, record)| record.into_parcels(item));
+            lots.extend(BTreeSet::from_iter(parcels.filter_map(|parcel| parcel.lot)));
+        }
+        // Every lot arrives in an entry that has an undo record, unless officers move it.
+        let has_earlier_gap = precedes_upgrade && self.depot_record.undo_log_start > 0;
+        (lots, !has_earlier_gap && !horizon.is_some_and(is_since_date))
+    }
+
+    /// Returns `line` with its lot, if its goods left earlier and the depot has held only that lot since.
+    pub(super) fn complete_lot(&mut self, line: &Line, cause: Cause) -> Result<Line, Rejection> {
+        if line.lot.is_some() || !self.get_item(line.item)?.is_lot_tracked || !self.needs_lot(line, cause) {
+            return Ok(line.clone());
+        }
+        let (lots, is_complete) =
+            self.list_lots_since(line.item, self.document.timing.occurred_on.to_date().unwrap_or_default());
+        let mut known_codes = BTreeSet::new();
+        let mut codes =
+            Vec::from_iter(lots.into_iter().map(|lot| lot.code).filter(|it| known_codes.insert(it.clone())));
+        if codes.is_empty() || codes.len() == 1 && is_complete {
+            return Ok(Line { lot: codes.pop(), ..line.clone() });
+        }
+        self.document.missing_lot = Some((line.item, codes));
+        Err(Rejection::LotUncertain(self.get_item(line.item)?.code.clone()))
+    }
+
+    /// Returns whether the goods of `line` may have left when the depot had other lots than now.
+    fn needs_lot(&self, line: &Line, cause: Cause) -> bool {
+        let may_be_counted = |lot: Lot| {
+            let (count, goods) =
+                (self.find_last_count(self.depot, line.item, Some(&lot.code)), (line.item, Some(lot.code)));
+            count.is_some_and(|count| self.get_order(&count, &goods) == Order::Open)
+        };
+        match self.document.timing.occurred_on {
+            OccurredOn::Now => false,
+            OccurredOn::Date(date) if date < self.globals.date || cause.kind == MovementKind::LateIssue => true,
+            OccurredOn::Date(_) | OccurredOn::Unknown => {
+                self.document.facts.answers.has_counted_goods()
+                    || self.sum_obtainable(std::slice::from_ref(line), line.item, false) < line.quantity
+                        && self.list_lots_since(line.item, Date::default()).0.into_iter().any(may_be_counted)
+            }
+        }
+    }
+}

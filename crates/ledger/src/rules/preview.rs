@@ -1,0 +1,44 @@
+//! Execution of a depot's entries outside a block, by which a node finds the questions that an entry would meet.
+
+use slotledger_crypto::NodeIndex;
+
+use super::{Document, Executor};
+use crate::{EncodedEntry, Movement, Outcome, state::State};
+
+/// The result of one entry that has not committed.
+pub(crate) struct Preview {
+    pub outcome: Outcome,
+    pub movements: Vec<Movement>,
+    pub document: Document,
+}
+
+impl Executor<'_> {
+    /// Returns the state after `depot`'s `entries`, and the movements of each.
+    pub fn preview_entries(mut self, depot: NodeIndex, entries: &[EncodedEntry]) -> (State, Vec<Vec<Movement>>) {
+        self.start_count_rules();
+        self.start_batch(depot);
+        let execute_entry = |entry| {
+            self.execute_entry(entry);
+            std::mem::take(&mut self.movements)
+        };
+        let movements = entries.iter().map(execute_entry).collect();
+        self.transaction.put(depot, &self.depot_record);
+        (self.commit_state(), movements)
+    }
+
+    pub fn preview_entry(mut self, depot: NodeIndex, entry: &EncodedEntry) -> Preview {
+        self.start_batch(depot);
+        let outcome = self.execute_entry(entry);
+        Preview { outcome, movements: self.movements, document: self.document }
+    }
+
+    /// Returns the state that rule version 4 would start from.
+    pub fn preview_upgrade(mut self) -> State {
+        self.rule_version = 4;
+        if self.has_released_rules() {
+            self.migrate_released_state();
+        }
+        self.transaction.put((), &self.create_upgrade_start());
+        self.commit_state()
+    }
+}

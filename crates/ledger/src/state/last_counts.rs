@@ -1,0 +1,156 @@
+//! What rule version 4 records about counts and lots.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::NodeIndex;
+
+use super::{Cargo, Lot, RecordedDate};
+use crate::{Date, ItemIndex, LotCode};
+
+/// An item, and its lot if it is tracked by lot.
+pub(crate) type Goods = (ItemIndex, Option<LotCode>);
+
+/// The last count of each lot of one depot and item.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LastCounts {
+    /// Oldest first.
+    pub counts: Vec<(Option<LotCode>, LastCount)>,
+    /// An upper bound for the counts of the lots that `counts` has evicted.
+    pub evicted_count: Option<LastCount>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LastCount {
+    pub origin: CountOrigin,
+    pub sequence: u64,
+    /// The cut-off: the depot's entries below this sequence number precede the count.
+    pub end_sequence: u64,
+    /// The number of entries from `end_sequence` on that may have been booked before the count was taken.
+    pub uncertain_entry_count: u64,
+    /// The entries between the cut-off and the count that also precede it.
+    pub counted_ranges: Vec<Range<u64>>,
+    /// The first and last date on which it may have been taken.
+    pub dates: (Date, Date),
+    /// The number of date corrections before `dates` were recorded.
+    pub epoch: u32,
+    pub has_unbooked_documents: bool,
+    /// The number of [`ExternalChanges`] before it.
+    pub external_change_count: u64,
+    /// Whether no entry has been reclassified against it.
+    pub is_reversible: bool,
+}
+
+/// What has set the stock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum CountOrigin {
+    Count,
+    /// Officers moved the stock away. It may have included the loads that [`LastCount::get_load_end`] selected before.
+    StockMove {
+        load_end: u64,
+    },
+    /// One of the counts that [`LastCounts`] has evicted.
+    Evicted,
+    /// A count of an earlier rule version. Unless `is_logged`, the state does not tell whether there was one.
+    EarlierRules {
+        is_logged: bool,
+    },
+}
+
+impl LastCount {
+    /// Returns the value of [`WaybillFacts::receiver_end_sequence`] below which the count may include a waybill's load.
+    pub fn get_load_end(&self) -> u64 {
+        match self.origin {
+            CountOrigin::StockMove { load_end } => load_end,
+            CountOrigin::EarlierRules { .. } => 1,
+            CountOrigin::Count | CountOrigin::Evicted if self.has_unbooked_documents => u64::MAX,
+            CountOrigin::Count | CountOrigin::Evicted => self.sequence + 1,
+        }
+    }
+}
+
+/// The latest actions of other depots and of officers on one depot's goods of an item. Its own entries do not show them.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ExternalChanges {
+    pub evicted_count: u64,
+    /// Oldest first.
+    pub changes: Vec<ExternalChange>,
+}
+
+impl ExternalChanges {
+    pub fn count_all(&self) -> u64 {
+        self.evicted_count + self.changes.len() as u64
+    }
+
+    /// Iterates over the changes of `lot` with their indexes among all changes.
+    pub fn iter_changes(&self, lot: Option<&LotCode>) -> impl Iterator<Item = (u64, &ExternalChange)> {
+        (self.evicted_count..).zip(&self.changes).filter(move |(_, change)| change.lot.as_ref() == lot)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ExternalChange {
+    pub kind: ExternalChangeKind,
+    pub other_depot: NodeIndex,
+    pub lot: Option<LotCode>,
+    pub quantity: u64,
+    /// The depot's entries below this sequence number had committed.
+    pub end_sequence: u64,
+    pub date: RecordedDate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ExternalChangeKind {
+    /// Officers moved the goods here.
+    Arrival,
+    /// Officers moved the goods away.
+    Departure,
+    /// The sender took the goods of `waybill` back.
+    CancelledLoad { waybill: u64 },
+    /// The last count already included the arrival, or the sender has reversed its return.
+    NoEffect,
+}
+
+/// Supplements the [`super::UndoRecord`] with this depot and sequence number.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CountEffects {
+    /// The goods for which the entry was reclassified.
+    pub counted_goods: Vec<Goods>,
+    /// What the receiver's return took from the stock, because a count had included it.
+    pub removed_loads: Vec<Cargo>,
+    /// For a count, its lot and the count that it replaced.
+    pub replaced_count: Option<(Option<LotCode>, Option<LastCount>)>,
+}
+
+impl CountEffects {
+    pub fn is_empty(&self) -> bool {
+        self.counted_goods.is_empty() && self.removed_loads.is_empty() && self.replaced_count.is_none()
+    }
+}
+
+/// Supplements the [`super::Shipment`] with this sender and number, unless an earlier rule version booked it.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WaybillFacts {
+    /// The receiver's entries below this sequence number had committed before it.
+    pub receiver_end_sequence: u64,
+    /// The goods for which the transfer was reclassified.
+    pub counted_goods: Vec<Goods>,
+}
+
+/// The lots of an item that have run out at a depot.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct EmptiedLots {
+    /// Oldest first, with the date on which that was booked.
+    pub lots: Vec<(Lot, RecordedDate)>,
+    /// The date of the last lot that was evicted.
+    pub horizon: Option<RecordedDate>,
+}
+
+/// The state before the first block of rule version 4.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CountRulesStart {
+    /// The date, if earlier blocks had other rules.
+    pub date: Option<RecordedDate>,
+    /// By depot, the number of its entries, if some of them may be counts that the state has not logged.
+    pub unlogged_end_sequences: Vec<u64>,
+}

@@ -1,0 +1,47 @@
+//! Walks through this depot's committed entries, newest first.
+
+use std::ops::ControlFlow;
+
+use rusqlite::Connection;
+use slotledger_ledger::PastEntry;
+use slotledger_replica::SubmissionState;
+
+use super::effects::Effects;
+use crate::storage::copies::select_twice;
+use crate::storage::error::StorageFault;
+use crate::storage::rows::{decode_value, select_submissions};
+
+/// Implements [`slotledger_ledger::DepotHistory::visit_entries`]. A missing sequence number is that of a boot entry, unless
+/// it may lie in a gap that ends at `gap_height` or earlier.
+pub fn visit_entries(
+    connection: &Connection,
+    end_sequence: u64,
+    gap_height: Option<u64>,
+    visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
+) -> Result<bool, StorageFault> {
+    let query = "SELECT sequence, ticket, data FROM effects WHERE sequence < ?1 ORDER BY sequence DESC";
+    let mut statement = connection.prepare_cached(query)?;
+    let (mut rows, mut first_sequence, mut result) = (statement.query([end_sequence])?, end_sequence, None);
+    while result.is_none()
+        && let Some(row) = rows.next()?
+    {
+        let (sequence, ticket, data): (u64, u64, Option<Vec<u8>>) = row.try_into()?;
+        let submission = select_submissions(connection, "ticket = ?1", [ticket])?.pop();
+        let is_after_gaps = gap_height.is_none_or(|gap_height| {
+            let state = submission.as_ref().map(|submission| &submission.state);
+            matches!(state, Some(SubmissionState::Committed(position, _)) if position.height > gap_height)
+        });
+        let Some(data) = data.filter(|_| sequence + 1 == first_sequence || is_after_gaps) else {
+            result = Some(false);
+            break;
+        };
+        let Effects { date, movements } = decode_value("effects", &sequence.to_le_bytes(), &data)?;
+        let entry = submission.map(|submission| submission.entry);
+        result = visit(PastEntry { sequence, date, acceptance: None, entry, movements }).break_value().map(|()| true);
+        first_sequence = sequence;
+    }
+    // A hidden row would pass for a boot entry, or for the end of the history.
+    let query = "SELECT sequence FROM {effects} WHERE sequence >= ?1 AND sequence < ?2 ORDER BY sequence DESC";
+    select_twice(connection, query, (if result.is_some() { first_sequence } else { 0 }, end_sequence))?;
+    Ok(result.unwrap_or(gap_height.is_none() || first_sequence == 0))
+}
