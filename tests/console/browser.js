@@ -2,11 +2,9 @@
 
 import assert from "node:assert/strict";
 import { chromium } from "playwright-core";
-import { DAY_MS, getUtcDate } from "../../crates/node/console/format.js";
 import { TIMEOUT_MS, waitUntil } from "./cluster.js";
 
 /** @import { Browser, Locator, Page } from "playwright-core" */
-/** @import { Household, Submission } from "../../crates/node/console/types.js" */
 
 /** A name for loopback that Chromium does not treat as a secure context, like a node on a depot's network. */
 export const INSECURE_HOST = "depot.test";
@@ -134,6 +132,19 @@ export async function answerQuestion(page, expectedText, label) {
   const dialog = page.getByRole("alertdialog");
   await waitForText(dialog, expectedText);
   await dialog.getByRole("button", { name: label, exact: true }).click();
+}
+
+/**
+ * Opens the dialog for tally rows unless it is open, and submits one row.
+ * @param {Page} page The Tally page.
+ * @param {number | string} card
+ * @param {Record<string, string | true>} fields
+ */
+export async function submitRow(page, card, fields) {
+  if ((await page.getByRole("dialog").count()) === 0) await clickButton(page, "Book a sheet");
+  const dialog = await fillDialog(page, { ...fields, "Card number": String(card) });
+  await clickButton(dialog, "Submit");
+  return dialog;
 }
 
 /**
@@ -274,40 +285,6 @@ export async function patchReplies(page, pattern, getChanges) {
       if (!/closed|disposed/.test(String(error))) throw error;
     }
   });
-}
-
-/**
- * Edits each result of the page's searches.
- * @param {Page} page
- * @param {(submission: Submission) => Partial<Submission>} getChanges
- */
-export function patchSubmissions(page, getChanges) {
-  return patchReplies(page, /\/v1\/entries\?/, (/** @type {{entries: Submission[]}} */ { entries }) => ({
-    entries: entries.map((submission) => ({ ...submission, ...getChanges(submission) })),
-  }));
-}
-
-/**
- * Makes the households' last collections appear earlier, to match a search that `patchSubmissions` has aged.
- * @param {Page} page
- * @param {number} dayCount
- */
-export function ageCollections(page, dayCount) {
-  return patchReplies(page, "**/v1/households/*", (/** @type {Household} */ { allowances }) => ({
-    allowances: allowances.map(({ last_collection: last, ...allowance }) => ({
-      ...allowance,
-      last_collection: last && { ...last, date: getUtcDate(Date.parse(last.date) - dayCount * DAY_MS) },
-    })),
-  }));
-}
-
-/**
- * Marks the last assertion of a test as expected to fail. The test fails once the bug is gone.
- * @param {string} name
- * @param {boolean} isCorrect
- */
-export function expectKnownBug(name, isCorrect) {
-  assert.ok(!isCorrect, `known bug: ${name} is gone, so assert the result and update the README`);
 }
 
 /**

@@ -232,7 +232,7 @@ describeOnDevices("scans", 3, ({ node, decimalMark, openAs, openCounter }) => {
 
   it("displays a refusal after four green cards, and keeps it above later green cards", async (test) => {
     const [page, refusedCard] = [await openCounter(test), createCard()];
-    await node.commitEntry({ kind: "issue", item: "rice", quantity: 50, household: refusedCard });
+    await cluster.getNode(2).commitEntry({ kind: "issue", item: "rice", quantity: 50, household: refusedCard });
     const greenCards = Array.from({ length: 4 }, createCard);
     for (const card of greenCards) await scanCard(page, card);
     await (await assertVerdict(page, `Card ${greenCards[0]}`, "Hand over")).scrollIntoViewIfNeeded();

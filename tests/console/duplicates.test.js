@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { rm } from "node:fs/promises";
 import { describe, it } from "node:test";
 import {
+  answerQuestion,
   assertVerdict,
   blockRequests,
   clickButton,
@@ -11,18 +12,18 @@ import {
   holdRequests,
   locateCard,
   locateRow,
+  openPage,
   patchReplies,
   scanCard,
   setBasket,
   submitDialog,
   submitReceipt,
+  submitRow,
   waitForText,
 } from "./browser.js";
 import { waitUntil } from "./cluster.js";
 import { createCard, startFixture } from "./fixture.js";
-
-/** The console ignores a second tap within this time. */
-const DOUBLE_TAP_MS = 500;
+import { submitCount } from "./stocktake.js";
 
 const { devices } = await startFixture();
 const [desktop, phone] = devices;
@@ -63,21 +64,6 @@ describe("duplicates", { concurrency: 2 }, () => {
       await assertVerdict(page, `Card ${card}`, "Hand over");
     });
 
-    it("asks before it repeats an issue that is in a gap of the node's history", async (test) => {
-      const [page, card, otherCard] = [await openCounter(test), createCard(), createCard()];
-      await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
-      const { date } = await node.sendRequest("status");
-      await patchReplies(page, /entries\?card=/, (/** @type {{entries: object[]}} */ { entries }) => ({
-        // The node still compares `checked_id` with the entry, so only its effect is hidden.
-        entries: entries.map((submission) => ({ ...submission, outcome: "rejected" })),
-        gap_end_date: date,
-      }));
-      for (const barcode of [otherCard, card]) await scanCard(page, barcode);
-      await assertVerdict(page, `Card ${otherCard}`, "Hand over");
-      await clickButton(await assertVerdict(page, `Card ${card}`, "Do not hand over"), "Issue again");
-      await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 10));
-    });
-
     it("issues once if two devices checked a card at the same time", async (test) => {
       const [first, second, card] = [await openCounter(test), await openCounter(test), createCard()];
       const release = await holdRequests(second, "**/v1/entries");
@@ -101,20 +87,23 @@ describe("duplicates", { concurrency: 2 }, () => {
       assert.equal(entries.filter((/** @type {any} */ { entry }) => entry.quantity === 730_000).length, 1);
     });
 
-    it("does not issue the rest of a basket that another device has issued, unless told twice", async (test) => {
-      const [page, card] = [await openAs(test, "clerk", "Counter"), createCard()];
-      await node.commitEntry({ kind: "issue", item: "rice", quantity: 30, household: card });
-      await setBasket(page, { rice: "30" });
-      await scanCard(page, card);
-      const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
-      await clickButton(verdict, "Issue what remains");
-      await waitForText(verdict, /issued earlier/i);
+    it("displays the earlier issue of a basket that exceeds the allowance, and issues the rest with one tap", async (test) => {
+      const [page, card, servedCard] = [await openAs(test, "clerk", "Counter"), createCard(), createCard()];
+      for (const quantity of [10, 20])
+        await node.commitEntry({ kind: "issue", item: "rice", quantity, household: card });
+      const { sequence } = await node.commitEntry({ kind: "issue", item: "rice", quantity: 50, household: servedCard });
+      await setBasket(page, { rice: "50" });
+      for (const barcode of [servedCard, card]) await scanCard(page, barcode);
+      await waitForText(
+        await assertVerdict(page, `Card ${servedCard}`, "Issued earlier"),
+        new RegExp(`Entry ${sequence} `),
+      );
+      const verdict = await assertVerdict(page, `Card ${card}`, "Issued earlier");
+      await waitForText(verdict, /See also entry .*Possible now: 20 kg rice/);
       assert.equal(await node.getUsedQuantity(card, "rice"), 30);
-      await page.waitForTimeout(DOUBLE_TAP_MS);
-      await clickButton(verdict, "Issue again");
-      await page.waitForTimeout(DOUBLE_TAP_MS);
       await clickButton(verdict, "Issue what remains");
-      await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 50));
+      await waitForText(verdict, /^✓ hand over.*20 kg rice/i);
+      assert.equal(await node.getUsedQuantity(card, "rice"), 50);
     });
 
     it("does not repeat a tally row by a scan, or a scan by a tally row with a lot", async (test) => {
@@ -137,7 +126,7 @@ describe("duplicates", { concurrency: 2 }, () => {
       };
       const dialog = await fillDialog(tallyPage, row);
       await clickButton(dialog, "Submit");
-      await waitForText(dialog.getByRole("alert"), /Already entered/);
+      await answerQuestion(tallyPage, /Already entered/, "Cancel");
     });
 
     it("holds an entry whose first try was lost if another device has entered it since", async (test) => {
@@ -184,33 +173,17 @@ describe("duplicates", { concurrency: 2 }, () => {
       });
     }
 
-    it("questions a tally row that this device has booked, while the node is out of reach", async (test) => {
-      const [page, card] = [await openAs(test, "supervisor", "Tally"), String(createCard())];
-      const row = { "Date on the sheet": (await node.sendRequest("status")).date, "Card number": card, rice: "5" };
-      await clickButton(page, "Book a sheet");
-      await clickButton(await fillDialog(page, row), "Submit");
-      await assertVerdict(page, `Late issue to card ${card}`, "Recorded");
-      await blockRequests(page, "**/v1/**");
-      const dialog = await fillDialog(page, row);
-      await clickButton(dialog, "Submit");
-      await waitForText(dialog.getByRole("alert"), /Already entered by dara: .*5 kg rice, on \d+ \w+ \d{4}/);
-    });
-
-    it("questions a tally row only if its date is in a gap of the node's history", async (test) => {
-      const [page, { date }] = [await openAs(test, "supervisor", "Tally"), await node.sendRequest("status")];
-      let gapEndDate = date;
-      await patchReplies(page, /without_id=true/, () => ({ gap_end_date: gapEndDate }));
-      await clickButton(page, "Book a sheet");
-      const dialog = await fillDialog(page, {
-        "Date on the sheet": date,
-        "Card number": String(createCard()),
-        rice: "5",
-      });
-      await clickButton(dialog, "Submit");
-      await waitForText(dialog.getByRole("alert"), /lacks entries up to/);
-      gapEndDate = "2020-01-01";
-      await clickButton(dialog, "Submit");
-      await waitForText(dialog, /is saved/);
+    it("holds a tally row that this device booked before and saved again without its node", async (test) => {
+      const [page, card] = [await openAs(test, "supervisor", "Tally"), createCard()];
+      const row = { "Date on the sheet": (await node.sendRequest("status")).date, rice: "5" };
+      await submitRow(page, card, row);
+      const verdict = await assertVerdict(page, `Late issue to card ${card}`, "Recorded");
+      const unblock = await blockRequests(page, "**/v1/**");
+      await submitRow(page, card, row);
+      await verdict.nth(1).waitFor();
+      unblock();
+      await waitForText(verdict.first(), /not sent.*Already entered by dara: .*5 kg rice, on \d+ \w+/i);
+      assert.equal(await node.getUsedQuantity(card, "rice"), 5);
     });
 
     it("holds an entry that was saved during an outage if the node has an equal one", async (test) => {
@@ -246,28 +219,36 @@ describe("duplicates", { concurrency: 2 }, () => {
     it("questions a receipt that the displayed total already includes, unless its quantity differs", async (test) => {
       await node.commitEntry({ kind: "receive", item: "beans", quantity: 800_000 });
       const page = await openAs(test, "clerk", "Stock");
-      const dialog = await submitReceipt(page, "beans", "800");
-      await waitForText(dialog.getByRole("alert"), /Already entered by .*Receive, 800 kg beans/);
+      await submitReceipt(page, "beans", "800");
+      await answerQuestion(page, /Already entered by .*receive, 800 kg beans/, "Cancel");
       await submitDialog(page, { Quantity: "300" });
       await assertVerdict(page, "Receive", "Recorded");
     });
   });
 
   describe("at a node that loses its disk", { concurrency: 1 }, () => {
-    it("does not offer to cancel a receipt or a count that applied before the node lost its id", async (test) => {
-      const { node, openAs } = phone;
+    it("finds a receipt, a count and a tally row that applied before the node lost their ids, and lists each once", async (test) => {
+      const [{ node, openAs }, card] = [phone, createCard()];
       const page = await openAs(test, "supervisor", "Stock");
       const unblock = await blockRequests(page, /\/v1\/entries\//);
       await submitReceipt(page, "diesel", "400");
       await waitForText(locateRow(page, "Stock", "diesel"), /20.400/);
-      await clickButton(locateRow(page, "Stock", "kerosene"), "Count");
-      await submitDialog(page, { "Counted quantity": "19990" });
-      await waitForText(locateRow(page, "Stock", "kerosene"), /19.990/);
+      await submitCount(page, { kerosene: "19990" });
+      await openPage(page, "Tally");
+      await submitRow(page, card, { "Date on the sheet": (await node.sendRequest("status")).date, rice: "5" });
+      await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 5));
       await node.kill();
       await rm(node.dataDirectory, { recursive: true });
       node.start();
       unblock();
-      for (const subject of ["Receive", "Count"]) await assertVerdict(page, subject, "Outcome unknown");
+      await clickButton(page.getByRole("dialog"), "Cancel");
+      await openPage(page, "Entries");
+      for (const subject of ["Receive", "Count", `Late issue to card ${card}`])
+        await assertVerdict(page, subject, "Recorded");
+      await page.reload();
+      await waitForText(locateRow(page, "Entries", `card ${card}`), /Recorded/);
+      assert.equal(await locateRow(page, "Entries", "Unknown").count(), 0);
+      assert.equal(await node.getUsedQuantity(card, "rice"), 5);
     });
 
     it("issues once although the node lost its disk between a check and its try", async (test) => {
@@ -305,7 +286,7 @@ describe("duplicates", { concurrency: 2 }, () => {
       await page.unroute(/\/v1\/entries$/);
       unblock();
       node.start();
-      const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
+      const verdict = await assertVerdict(page, `Card ${card}`, "Issued earlier");
 
       const entriesPage = await openAs(test, "supervisor", "Entries");
       await entriesPage.getByLabel("Entry number").fill(String(sequence));
@@ -313,7 +294,6 @@ describe("duplicates", { concurrency: 2 }, () => {
       await waitForText(row.first(), /Recorded/);
 
       await scanCard(page, card);
-      await clickButton(verdict, "Issue again");
       await waitForText(verdict.first(), new RegExp(`issued earlier.*Entry ${sequence}`, "i"));
       assert.equal(await node.getUsedQuantity(card, "rice"), 5);
 

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { rm } from "node:fs/promises";
 import { it } from "node:test";
 import {
+  answerQuestion,
   assertVerdict,
   blockRequests,
   clickButton,
@@ -42,7 +43,8 @@ it("retries a lost request with the same id after a reload", async (test) => {
   await Promise.all([page.waitForRequest("**/v1/entries"), scanCard(page, 11)]);
   await page.reload();
   await locateCard(page, "Card 11").waitFor();
-  assert.equal(await locateCard(page, "Card 11").getByRole("button").count(), 0, "a sent entry cannot be cancelled");
+  const cancelButton = locateCard(page, "Card 11").getByRole("button", { name: "Cancel" });
+  assert.equal(await cancelButton.count(), 0, "a sent entry cannot be cancelled");
   unblock();
 
   await assertVerdict(page, "Card 11", "Hand over");
@@ -50,6 +52,7 @@ it("retries a lost request with the same id after a reload", async (test) => {
   const firstTriedHeight = retryBodies[0]?.first_tried_height;
   assert.ok(Number(firstTriedHeight) > 0);
   assert.equal(firstBody?.first_tried_height, undefined);
+  for (const body of bodies) delete Object(body.repetition_check).age_s;
   for (const body of retryBodies) assert.deepEqual(body, { ...firstBody, first_tried_height: firstTriedHeight });
   assert.equal(await node.getUsedQuantity(11, "rice"), 5);
 });
@@ -145,7 +148,7 @@ it("never issues twice when the node loses its disk between two tries", async (t
   await page.unrouteAll({ behavior: "wait" });
   node.start();
 
-  await waitForText(await assertVerdict(page, "Card 31", "Do not hand over"), /may have been recorded/);
+  await waitForText(await assertVerdict(page, "Card 31", "Issued earlier"), /Entry \d+ by amina/);
   assert.equal(await node.getUsedQuantity(31, "rice"), 5);
 });
 
@@ -177,7 +180,7 @@ it("warns of a sheet's row whose scan the node lost with its disk", async (test)
   await clickButton(page, "Book a sheet");
   const dialog = await fillDialog(page, { "Date on the sheet": String(date), "Card number": "47", rice: "5" });
   await clickButton(dialog, "Submit");
-  await waitForText(dialog.getByRole("alert"), /Already entered by \w+: Card 47, 5 kg rice/);
+  await answerQuestion(page, /Already entered by \w+: card 47, 5 kg rice/, "Cancel");
 });
 
 it("delivers the queue and issues the basket that release 0.1.0 saved", async (test) => {
@@ -216,7 +219,7 @@ it("submits a pending entry again, once, after the node lost it with its disk", 
   await rm(node.dataDirectory, { recursive: true });
   [node, ...stoppedNodes].forEach((stoppedNode) => stoppedNode.start());
 
-  // If the first try reached the air and commits after all, the node cannot tell and answers `unknown`.
-  await waitForText(await assertVerdict(page, "Card 51", /hand over/i), /Entry \d+|may have been recorded/);
+  // If the first try reached the air and commits after all, the node finds it among the entries without an id.
+  await waitForText(await assertVerdict(page, "Card 51", /Hand over|Issued earlier/), /Entry \d+/);
   assert.equal(await node.getUsedQuantity(51, "rice"), 5);
 });

@@ -3,10 +3,12 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import {
+  answerQuestion,
   assertOnScreen,
   assertVerdict,
   clickButton,
   fillDialog,
+  locateCard,
   locateRow,
   openConsole,
   openPage,
@@ -122,104 +124,66 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     await assertPageIsIntact(locateRow(page, "Depots", "Depot 3"));
   });
 
-  it("prints a tally sheet on one page, with a column for each item of the basket", async (test) => {
-    const page = await openAs(test, "clerk", "Counter");
-    await setBasket(page, { rice: "10", oil: "1" });
-    await openPage(page, "Tally");
-    assert.equal(await page.getByRole("button", { name: "Book a sheet" }).count(), 0);
-    await page.emulateMedia({ media: "print" });
-
-    await waitForText(
-      page.locator("body"),
-      /^Tally sheet: Depot \d Date .* Card number rice \(kg\) 10 kg per household oil \(L\) 1 L per household Signature 1 .* 20 Booked by Booked on$/,
-    );
-    for (const format of ["A4", "Letter"]) {
-      assert.equal((await page.pdf({ format })).toString("latin1").match(/\/Type \/Page\b/g)?.length, 1, format);
-    }
-  });
-
-  it("books a sheet's rows over the limit, and warns of a row that is booked or scanned already", async (test) => {
-    const [page, firstCard, secondCard] = [await openAs(test, "supervisor", "Tally"), createCard(), createCard()];
-    const { date } = await node.sendRequest("status");
-    await clickButton(page, "Book a sheet");
-    const dialog = await fillDialog(page, { "Date on the sheet": date });
-    for (const card of [firstCard, secondCard]) {
-      await clickButton(await fillDialog(page, { "Card number": String(card), rice: "60", beans: "1,5" }), "Submit");
-      await dialog.getByText(`Card ${card} of`).waitFor();
-    }
-    await clickButton(dialog, "Cancel");
-    for (const card of [firstCard, secondCard]) {
-      await assertVerdict(page, `Late issue to card ${card}`, "Recorded");
-      assert.deepEqual(
-        [await node.getUsedQuantity(card, "rice"), await node.getUsedQuantity(card, "beans")],
-        [60, 1500],
-      );
-    }
-    await clickButton(page, "Clear all that are recorded");
-    await page.locator(".card").first().waitFor({ state: "detached" });
-
-    const otherPage = await openAs(test, "supervisor", "Tally");
-    await clickButton(otherPage, "Book a sheet");
-    const otherDialog = await fillDialog(otherPage, {
-      "Date on the sheet": date,
-      "Card number": `0${firstCard}`,
-      rice: "60",
-    });
-    await clickButton(otherDialog, "Submit");
-    await waitForText(otherDialog.getByRole("alert"), /Already entered by dara: Late issue to card \d+, 60 kg rice/);
-    const scannedCard = createCard();
-    await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: scannedCard });
-    await clickButton(await fillDialog(otherPage, { "Card number": String(scannedCard) }), "Submit");
-    await waitForText(otherDialog.getByRole("alert"), /Already entered by \w+: Card \d+, 5 kg rice/);
-  });
-
-  it("refuses a sheet's row whose goods a later count has found missing", async (test) => {
-    const page = await openAs(test, "supervisor", "Tally");
-    const { sequence, date } = await node.commitEntry({ kind: "count", item: "kerosene", quantity: 19_990 });
-    const previousDate = new Date(Date.parse(String(date)) - 1).toISOString().slice(0, 10);
-    await clickButton(page, "Book a sheet");
-    const fields = { "Date on the sheet": previousDate, "Card number": String(createCard()), kerosene: "8" };
-    const dialog = await fillDialog(page, fields);
-    await clickButton(dialog, "Submit");
-    await waitForText(dialog.getByRole("alert"), new RegExp(`entry ${sequence}, may already have taken these goods`));
-    assert.equal(await dialog.getByLabel("Submit it anyway").isVisible(), false);
-
-    await clickButton(await fillDialog(page, { "Ignore later counts": true }), "Submit");
-    await waitUntil(async () => {
-      const { entries } = await node.sendRequest(`entries?card=${fields["Card number"]}`);
-      assert.equal(entries[0]?.outcome, "applied");
-    });
-  });
-
-  it("counts from a recurring stock without a question, and reverses across a count only on request", async (test) => {
+  it("asks whether a count has corrected the entry that is reversed", async (test) => {
     const { balances } = await node.sendRequest(`balances?depot=${depot}`);
     const { stock } = balances.find((/** @type {{item: string}} */ { item }) => item === "diesel");
-    await node.commitEntry({ kind: "count", item: "diesel", quantity: stock - 13 });
     const { sequence } = await node.commitEntry({ kind: "receive", item: "diesel", quantity: 13 });
-    const page = await openAs(test, "supervisor", "Stock");
-    await clickButton(locateRow(page, "Stock", "diesel"), "Count");
-    await submitDialog(page, { "Counted quantity": String(stock - 2) });
-    await waitUntil(async () => {
-      const { entries } = await node.sendRequest("entries?item=diesel&limit=1");
-      assert.deepEqual([entries[0].entry.book_quantity, entries[0].outcome], [stock, "applied"]);
-    });
-
-    await openPage(page, "Entries");
-    await clickButton(
-      page
-        .getByRole("row")
-        .filter({ hasText: /13 L diesel/ })
-        .filter({ hasText: /Receive/ }),
-      "Reverse",
+    await node.commitEntry({ kind: "count", item: "diesel", quantity: stock, has_unbooked_documents: false });
+    const page = await openAs(test, "supervisor", "Entries");
+    await page.getByLabel("Entry number").fill(String(sequence));
+    await waitUntil(async () => assert.equal(await page.getByRole("button", { name: "Reverse" }).count(), 1));
+    await clickButton(page, "Reverse");
+    await clickButton(await fillDialog(page, { Reason: "other" }), "Submit");
+    await answerQuestion(page, /count/, /^Yes/);
+    await assertVerdict(page, `Reversal of entry ${sequence}`, "Recorded");
+    assert.deepEqual(
+      (await node.sendRequest(`balances?depot=${depot}`)).balances.find(
+        (/** @type {{item: string}} */ { item }) => item === "diesel",
+      ).stock,
+      stock,
     );
-    const dialog = await fillDialog(page, { Reason: "other" });
-    await clickButton(dialog, "Submit");
-    await waitForText(dialog.getByRole("alert"), /may already have made this change/);
-    await submitDialog(page, { "Ignore later counts": true });
-    await waitUntil(async () => {
-      const { entries } = await node.sendRequest(`entries?sequence=${sequence}`);
-      assert.ok(entries[0].reversed_by);
-    });
+  });
+
+  it("filters entries by kind, date and text, and does not take an invalid search for old data", async (test) => {
+    const [reference, lot] = [`DN-${createCard()}`, `LOT${createCard()}`];
+    const goods = { item: "amoxicillin", quantity: 77, lot };
+    const { date } = await node.commitEntry({ kind: "receive", ...goods, expires_on: "2089-01-31", reference });
+    await node.commitEntry({ kind: "issue", ...goods, quantity: 11, recipient: "clinic-1" });
+    const page = await openAs(test, "auditor", "Entries");
+    const rows = page.getByRole("region", { name: "Entries" }).locator("tbody tr");
+    for (const [kind, bookedOn, text, expectedRows] of /** @type {const} */ ([
+      ["", "", lot.toLowerCase(), ["clinic-1", "Receive"]],
+      ["receive", "", lot, ["Receive"]],
+      ["", "", "clinic", ["clinic-1"]],
+      ["", "2020-01-01", "", []],
+      ["", String(date), reference, ["Receive"]],
+      ["", "2099-01-01", "", []],
+    ])) {
+      await page.getByLabel("Kind").selectOption(kind);
+      await page.getByLabel("Booked on").fill(bookedOn);
+      await page.getByLabel("Lot, reference or recipient").fill(text);
+      if (expectedRows.length === 0) await page.getByText("No entries.").first().waitFor();
+      const listSubjects = async () => (await rows.allInnerTexts()).map((row) => row.trim().split(/\s/)[0]);
+      await waitUntil(async () => assert.deepEqual(await listSubjects(), expectedRows));
+    }
+
+    await page.getByLabel("Card", { exact: true }).fill("?");
+    await waitForText(page.getByRole("alert"), /Invalid card .* up to 15 digits/);
+    assert.equal(await page.getByText("Old data").count(), 0);
+  });
+
+  it("keeps a page's form on the screen below many result cards", async (test) => {
+    const page = await openAs(test, "clerk", "Households");
+    for (let count = 0; count < 4; count++) {
+      const card = createCard();
+      await page.getByLabel("Card number").fill(String(card));
+      await page.keyboard.press("Enter");
+      await page.getByRole("heading", { name: `Card ${card}` }).waitFor();
+      await clickButton(page, "Flag for a supervisor");
+      await submitDialog(page);
+      await assertVerdict(page, `Flag on card ${card}`, "Recorded");
+    }
+    await assertOnScreen(page.getByLabel("Card number"));
   });
 
   it("lets a clerk flag a card, and a supervisor dismiss the flag", async (test) => {
@@ -233,5 +197,7 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     await clickButton(row, "Dismiss");
     await submitDialog(supervisorPage);
     await row.waitFor({ state: "detached" });
+    await waitForText(locateRow(supervisorPage, "Entries", `Flag on card ${card}`), /Dismissed Dismissed by entry \d+/);
+    await waitForText(locateCard(page, `Flag on card ${card}`), /^✕ dismissed/i);
   });
 });

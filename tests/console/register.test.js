@@ -3,10 +3,11 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import {
+  answerQuestion,
   assertVerdict,
   clickButton,
-  expectKnownBug,
   fillDialog,
+  holdRequests,
   locateRow,
   openPage,
   patchReplies,
@@ -135,19 +136,42 @@ describeOnDevices("register", 2, ({ depot, node, openAs }) => {
     return { page, card, otherNode };
   }
 
-  it("is expected to miss an item without a limit that a withdrawn card of another depot collected", async (test) => {
-    const { page, card } = await scanAfterWithdrawnCard(test, "paracetamol");
-    const verdict = await assertVerdict(page, `Card ${card}`, /./);
-    expectKnownBug("a withdrawn card hides an issue", !/^✓/.test(await verdict.innerText()));
+  for (const item of ["rice", "paracetamol"]) {
+    it(`finds the ${item} that a card collected which another depot gave out and withdrew`, async (test) => {
+      const { page, card, otherNode } = await scanAfterWithdrawnCard(test, item);
+      const verdict = await assertVerdict(page, `Card ${card}`, "Issued earlier");
+      const countIssues = async () => (await otherNode.sendRequest(`entries?household=${card}`)).entries.length;
+      assert.equal(await countIssues(), 1);
+      await clickButton(verdict, "Issue again");
+      await waitForText(verdict.first(), /^✓ hand over/i);
+      assert.equal(await countIssues(), 2);
+    });
+  }
+
+  it("says that a card is replaced, whether it is green, scanned again or scanned on another device", async (test) => {
+    const [card, otherNode] = [await registerCard(4), cluster.getNode(depot + 2)];
+    const pages = [await signIn(test, browser, otherNode), await signIn(test, browser, otherNode)];
+    const [gate = assert.fail(), scoop = assert.fail()] = pages;
+    for (const page of pages) await setBasket(page, { rice: "5" });
+    await scanCard(gate, card);
+    const verdict = await assertVerdict(gate, `Card ${card}`, "Hand over");
+    const release = await holdRequests(gate, "**/v1/households/*");
+    await node.commitEntry({ kind: "replace_card", household: card, new_card: `SV-${createCard()}-K` });
+    await waitUntil(async () => assert.equal((await otherNode.sendRequest(`households/${card}`)).status, "replaced"));
+    for (const page of pages) await scanCard(page, card);
+    await waitForText(verdict, /^… wait/i);
+    release();
+    for (const page of [gate, scoop])
+      await waitForText(await assertVerdict(page, `Card ${card}`, "Do not hand over"), /has been replaced/);
   });
 
-  it("asks about an issue to a card that another depot gave out and withdrew", async (test) => {
-    const { page, card, otherNode } = await scanAfterWithdrawnCard(test, "rice");
-    const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
-    await waitForText(verdict, /may have collected/);
-    assert.equal(await otherNode.getUsedQuantity(card, "rice"), 5);
-    await clickButton(verdict, "Issue again");
-    await waitUntil(async () => assert.equal(await otherNode.getUsedQuantity(card, "rice"), 10));
+  it("turns a green card red when officers suspend it", async (test) => {
+    const [card, page] = [await registerCard(4), await openAs(test, "clerk", "Counter")];
+    await setBasket(page, { rice: "5" });
+    await scanCard(page, card);
+    const verdict = await assertVerdict(page, `Card ${card}`, "Hand over");
+    await cluster.commitOperation("set-household", card, "0");
+    await waitForText(verdict, /do not hand over.*is suspended/i);
   });
 
   it("questions a tally row under a card whose second replacement was scanned", async (test) => {
@@ -159,7 +183,7 @@ describeOnDevices("register", 2, ({ depot, node, openAs }) => {
     await clickButton(page, "Book a sheet");
     const dialog = await fillDialog(page, { "Date on the sheet": date ?? "", "Card number": String(card), rice: "5" });
     await clickButton(dialog, "Submit");
-    await dialog.getByText("Already entered").or(page.locator(".card:not(.wait)")).first().waitFor();
+    await answerQuestion(page, /Already entered/, "Cancel");
     assert.equal(await node.getUsedQuantity(thirdCard, "rice"), 5);
   });
 

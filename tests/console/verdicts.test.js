@@ -2,10 +2,10 @@
 
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import { DAY_MS, getUtcDate } from "../../crates/node/console/format.js";
+import { DAY_MS } from "../../crates/node/console/format.js";
 import {
   advanceDeviceClock,
-  ageCollections,
+  answerQuestion,
   assertVerdict,
   blockRequests,
   clickButton,
@@ -13,7 +13,6 @@ import {
   locateRow,
   openPage,
   patchReplies,
-  patchSubmissions,
   scanCard,
   setBasket,
   signIn,
@@ -22,6 +21,9 @@ import {
 } from "./browser.js";
 import { waitUntil } from "./cluster.js";
 import { createCard, startFixture, switchUser } from "./fixture.js";
+
+/** The console ignores a second tap within this time. */
+const DOUBLE_TAP_MS = 500;
 
 const { cluster, browser, describeOnDevices } = await startFixture();
 
@@ -105,46 +107,53 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
     assert.deepEqual(await page.locator(".card-subject").allTextContents(), [`Card ${otherCard}`]);
   });
 
-  it("questions an uncleared green card after an hour, and issues anew after days", async (test) => {
-    const { page, card, verdict, sequence } = await issueToNewCard(test);
+  it("questions an uncleared green card after an hour", async (test) => {
+    const { page, card, verdict } = await issueToNewCard(test);
     await advanceDeviceClock(page, 3_600_000);
     await waitForText(verdict, /issued earlier/i);
     await scanCard(page, card);
     await waitForText(verdict, /issued earlier.*Issue again/i);
     assert.equal(await node.getUsedQuantity(card, "rice"), 5);
-
-    await advanceDeviceClock(page, 3 * DAY_MS);
-    await ageCollections(page, 3);
-    await patchSubmissions(page, ({ submitted_unix_ms: unixMs, date }) => ({
-      submitted_unix_ms: unixMs - 3 * DAY_MS,
-      date: date && getUtcDate(Date.parse(date) - 3 * DAY_MS),
-    }));
-    await scanCard(page, card);
-    await waitForUsedRice(card, 10);
-    await waitForText(verdict, new RegExp(`^✓ hand over.*Entry \\d+\\. An earlier issue, entry ${sequence},`, "i"));
   });
 
-  it("issues anew days later by the ledger's date, although the device's clock has not advanced", async (test) => {
+  it("drops a mistyped scan of a served card, and does not flag that card's handover", async (test) => {
     const { page, card, verdict } = await issueToNewCard(test);
-    await patchReplies(page, "**/v1/status", () => ({
-      date: new Date(Date.now() + 3 * DAY_MS).toISOString().slice(0, 10),
-    }));
-    await waitForText(verdict, /issued earlier/i);
-    // A node whose clock has not advanced either has been off.
-    await patchReplies(page, /\/v1\/entries\?/, () => ({ start_ticket: undefined }));
     await scanCard(page, card);
-    await waitForUsedRice(card, 10);
-  });
+    await waitForText(verdict, /Scanned again/);
+    await clickButton(verdict, "Wrong card");
+    await answerQuestion(page, /Which time/, /^Only the last/);
+    await waitForText(verdict, /^✓ hand over.*Entry \d+\.(?! Scanned)/i);
+    await waitUntil(async () => {
+      await page.keyboard.press("F2");
+      assert.equal(await verdict.count(), 0);
+    });
 
-  it("does not issue again if the ledger's date jumps by days while the node runs", async (test) => {
-    const [page, card] = [await openCounter(test), createCard()];
-    await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
-    await patchReplies(page, "**/v1/status", () => ({ date: getUtcDate(Date.now() + 3 * DAY_MS) }));
-    await patchSubmissions(page, () => ({ clock_step_s: decimalMark === "," ? 5 : undefined }));
-    for (let count = 0; count < 3; count++) await page.waitForResponse("**/v1/status");
     await scanCard(page, card);
     await assertVerdict(page, `Card ${card}`, "Issued earlier");
-    assert.equal(await node.getUsedQuantity(card, "rice"), 5);
+    await page.waitForTimeout(DOUBLE_TAP_MS);
+    await clickButton(verdict, "Wrong card");
+    await verdict.waitFor({ state: "detached" });
+    assert.equal(await page.locator("dialog").count(), 0);
+    assert.equal((await node.sendRequest(`entries?card=${card}`)).entries.length, 1);
+  });
+
+  it("flags a card that was reported as wrong while it was pending, and never turns it green", async (test) => {
+    const [page, card] = [await openCounter(test), createCard()];
+    await page.evaluate(() => {
+      const recordGreenCard = () => document.querySelector(".counter .card.go") && (document.title = "green");
+      new MutationObserver(recordGreenCard).observe(document, { childList: true, subtree: true });
+    });
+    const unblock = await blockRequests(page, /\/v1\/entries\//);
+    await scanCard(page, card);
+    const verdict = locateCard(page, `Card ${card}`);
+    await clickButton(verdict, "Wrong card");
+    await waitForText(verdict, /do not hand over/i);
+    unblock();
+    await waitForText(verdict, /do not hand over.*Flagged as a wrong card/i);
+    const supervisorPage = await openAs(test, "supervisor", "Entries");
+    const { sequence } = (await node.sendRequest(`entries?card=${card}`)).entries.at(-1);
+    await locateRow(supervisorPage, "Flagged for a supervisor", `Entry ${sequence}`).waitFor();
+    assert.notEqual(await page.title(), "green");
   });
 
   it("follows the node's verdict on a lot's expiry while the height stands still", async (test) => {
@@ -160,18 +169,6 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
     expiredLot = "AX-7";
     await waitForText(verdict, /do not hand over.*Lot AX-7 is now expired/i);
     expiredLot = undefined;
-    await waitForText(verdict, /^✓ hand over/i);
-  });
-
-  it("stops an issue that exceeds the limit on the depot's own date, until the node withdraws that", async (test) => {
-    const [page, card] = [await openCounter(test), createCard()];
-    /** @type {string | undefined} */
-    let excessDate = "2027-01-09";
-    await patchReplies(page, /\/v1\/entries(\/|$)/, () => ({ exceeds_limit_on: excessDate }));
-    await scanCard(page, card);
-    const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
-    await waitForText(verdict, /exceeds the household's limit on this depot's date/);
-    excessDate = undefined;
     await waitForText(verdict, /^✓ hand over/i);
   });
 
@@ -208,7 +205,8 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
 
   it("checks a refusal again when its card is scanned again", async (test) => {
     const [page, card] = [await openCounter(test), createCard()];
-    const { sequence } = await node.commitEntry({ kind: "issue", item: "rice", quantity: 50, household: card });
+    const otherNode = cluster.getNode(2);
+    const { sequence } = await otherNode.commitEntry({ kind: "issue", item: "rice", quantity: 50, household: card });
     await scanCard(page, card);
     const verdict = await assertVerdict(page, `Card ${card}`, "Do not hand over");
     const firstId = await verdict.getAttribute("id");
@@ -217,11 +215,12 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
     await assertVerdict(page, `Card ${card}`, "Do not hand over");
     assert.equal(
       (await node.sendRequest(`entries?card=${card}`)).entries.length,
-      2,
+      1,
       "the second refusal is not transmitted",
     );
 
-    await node.commitEntry({ kind: "reverse", target_sequence: Number(sequence) });
+    await otherNode.commitEntry({ kind: "reverse", target_sequence: Number(sequence) });
+    await waitForUsedRice(card, 0);
     await scanCard(page, card);
     await waitForText(verdict, /^✓ hand over/i);
   });

@@ -88,6 +88,10 @@ pub struct EntryReply {
     /// Whether the status `unknown` is not final, because the node with the depot's new key has the outcome.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_provisional: bool,
+    /// With the status `unknown`: the numbers of the latest committed entries that equal this one and whose ids are lost,
+    /// newest first. One that committed after the first try may be that try.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub equal_sequences: Vec<u64>,
     /// The entry's effect.
     #[serde(flatten)]
     pub verdict: Verdict,

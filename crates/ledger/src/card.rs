@@ -36,7 +36,7 @@ pub struct PrintedCard(pub(crate) ArrayString<MAX_PRINTED_CARD_BYTES>);
 /// The text is not a card.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "invalid card {0:?}: expected a whole number up to {MAX_CARD_NUMBER}, or up to {MAX_PRINTED_CARD_BYTES} letters \
+    "invalid card {0:?}: expected a number of up to 15 digits, or up to {MAX_PRINTED_CARD_BYTES} letters \
      and digits with '-', '/', '.', '_' or spaces between them"
 )]
 pub struct CardError(String);

@@ -4,7 +4,7 @@
  */
 
 /** @import { Question } from "./question.js" */
-/** @import { Card, Catalog, EntryRequest, Prediction, Session, Status, Submission } from "./types.js" */
+/** @import { Catalog, EntryRequest, NewQueueEntry, Prediction, Session, Status, Submission } from "./types.js" */
 
 const REQUEST_TIMEOUT_MS = 12_000;
 const SEARCH_LIMIT = 200;
@@ -22,11 +22,13 @@ export class ApiError extends Error {
    * @param {number} status
    * @param {string} message
    * @param {Headers} [headers]
-   * @param {{question?: Question}} [problem]
+   * @param {{detail?: string, question?: Question, repeated_entry?: Submission}} [problem]
    */
   constructor(status, message, headers = new Headers(), problem = {}) {
     super(message);
+    this.detail = problem.detail ?? message;
     this.question = problem.question;
+    this.repeatedEntry = problem.repeated_entry;
     this.status = status;
     this.retryAfterMs = 1000 * Number(headers.get("Retry-After"));
     this.height = Number(headers.get("Slotledger-Height"));
@@ -53,10 +55,11 @@ export function isQuestion(error) {
 /**
  * @param {string} token
  * @param {string} path Relative to `/v1/`.
- * @param {object} [body] Makes the request a POST.
+ * @param {object} [body]
+ * @param {string} [method] That of a request with a `body`.
  * @returns {Promise<{reply: any, headers: Headers}>}
  */
-async function sendRequest(token, path, body) {
+async function sendRequest(token, path, body, method = "POST") {
   let response, reply;
   try {
     response = await fetch(`v1/${path}`, {
@@ -65,7 +68,7 @@ async function sendRequest(token, path, body) {
         "Slotledger-Client-Time": String(Date.now()),
         ...(body && { "Content-Type": "application/json" }),
       },
-      ...(body && { method: "POST", body: JSON.stringify(body) }),
+      ...(body && { method, body: JSON.stringify(body) }),
       cache: "no-store",
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
@@ -79,9 +82,19 @@ async function sendRequest(token, path, body) {
   return { reply, headers: response.headers };
 }
 
+/**
+ * @param {Pick<NewQueueEntry, "createdUnixMs" | "duplicateCheck">} entry
+ * @returns {object} The `repetition_check`, with which the node asks before it records an event twice.
+ */
+function createRepetitionCheck({ createdUnixMs, duplicateCheck }) {
+  return {
+    created_unix_ms: createdUnixMs,
+    age_s: Math.max(0, Math.round((Date.now() - createdUnixMs) / 1000)),
+    displayed_height: duplicateCheck?.displayedHeight,
+  };
+}
+
 export class Api {
-  /** The node's clock at its last reply. */
-  nodeUnixMs = 0;
   #token;
   #heightKey;
   /** Whether the node has caught up and then lost contact. It still queues entries, whose checks need its stored data. */
@@ -153,60 +166,65 @@ export class Api {
   /**
    * @param {Record<string, string | number | boolean | undefined>} filter
    * @param {(submission: Submission) => boolean} [isLast] The search continues until a page has such a match.
-   * @returns {Promise<{submissions: Submission[], gapEndDate?: string, formerCards: Card[]}>} The latest matches, newest
-   *   first, followed by those whose ids the node has lost. A gap in its history may hide further ones up to `gapEndDate`.
+   * @returns {Promise<{submissions: Submission[]}>} The latest matches, newest first, followed by those whose ids the
+   *   node has lost.
    */
   async searchSubmissions(filter, isLast = () => true) {
     const limit = Number(filter.limit ?? SEARCH_LIMIT);
-    const replies = await Promise.all(
-      [undefined, true].map(async (isWithoutId) => {
-        /** @type {Submission[]} */
-        const entries = [];
-        for (;;) {
-          const before = entries.at(-1)?.ticket;
-          const page = await this.read("entries", { ...filter, without_id: isWithoutId, before, limit });
-          for (const each of page.entries)
-            entries.push({ ...each, isSinceStart: !isWithoutId && each.ticket >= (page.start_ticket ?? Infinity) });
-          if (page.entries.length < limit || page.entries.some(isLast)) return { ...page, entries };
-        }
-      }),
-    );
-    const submissions = replies.flatMap(({ entries }) => entries);
-    return {
-      submissions,
-      gapEndDate: replies[1].gap_end_date ?? undefined,
-      formerCards: replies[0].former_cards ?? [],
-    };
+    const lists = [undefined, true].map(async (isWithoutId) => {
+      /** @type {Submission[]} */
+      const entries = [];
+      for (;;) {
+        const before = entries.at(-1)?.ticket;
+        const page = await this.read("entries", { ...filter, without_id: isWithoutId, before, limit });
+        entries.push(...page.entries);
+        if (page.entries.length < limit || page.entries.some(isLast)) return entries;
+      }
+    });
+    return { submissions: (await Promise.all(lists)).flat() };
   }
 
   /**
    * @param {EntryRequest} request
+   * @param {Pick<NewQueueEntry, "createdUnixMs" | "duplicateCheck">} [entry] Makes the node look for a repetition.
    * @returns {Promise<Prediction>} The outcome of `request` if it committed next.
    */
-  predictOutcome(request) {
-    return this.#send(`predictions?min_height=${this.getKnownHeight()}&allow_stale=${this.#allowsStale}`, request);
+  predictOutcome(request, entry) {
+    const body = { ...request, repetition_check: entry && createRepetitionCheck(entry) };
+    return this.#send(`predictions?min_height=${this.getKnownHeight()}&allow_stale=${this.#allowsStale}`, body);
   }
 
   /**
-   * @param {string} id
-   * @param {EntryRequest} request
+   * @param {NewQueueEntry} entry
    * @param {number | null} firstTriedHeight `null` on the first try.
-   * @param {string} [checkedId] The node answers 412 if it has a later entry that `request` may repeat.
    * @returns {Promise<Submission>}
    */
-  submitEntry(id, request, firstTriedHeight, checkedId) {
-    const envelope = { id, first_tried_height: firstTriedHeight ?? undefined, checked_id: checkedId };
-    return this.#send("entries", { ...request, ...envelope });
+  submitEntry(entry, firstTriedHeight) {
+    return this.#send("entries", {
+      ...entry.request,
+      id: entry.id,
+      first_tried_height: firstTriedHeight ?? undefined,
+      repetition_check: createRepetitionCheck(entry),
+    });
+  }
+
+  /**
+   * States the valley's present date and time for this depot.
+   * @param {string} date
+   * @param {string} time `HH:MM`.
+   */
+  async stateDate(date, time) {
+    await this.#send("date", { date, time }, "PUT");
   }
 
   /**
    * @param {string} path
    * @param {object} [body]
+   * @param {string} [method]
    * @returns {Promise<any>}
    */
-  async #send(path, body) {
-    const { reply, headers } = await sendRequest(this.#token, path, body);
-    this.nodeUnixMs = Date.parse(headers.get("Date") ?? "") || this.nodeUnixMs;
+  async #send(path, body, method) {
+    const { reply, headers } = await sendRequest(this.#token, path, body, method);
     const height = Number(headers.get("Slotledger-Height"));
     if (height > this.getKnownHeight()) localStorage.setItem(this.#heightKey, String(height));
     return reply;

@@ -3,7 +3,7 @@
 import { createAmountInput } from "./amount-input.js";
 import { createElement, createHint } from "./dom.js";
 import { MAX_LINE_COUNT } from "./entry.js";
-import { getItem } from "./format.js";
+import { findItem, getItem } from "./format.js";
 import { openDialog } from "./forms.js";
 import { convertToBaseUnits } from "./quantity.js";
 
@@ -81,4 +81,15 @@ export function openBasketDialog(context, handleSuccess) {
     },
     handleSuccess,
   });
+}
+
+/**
+ * @param {Context} context
+ * @returns {Item[]} The columns of a tally sheet: the basket's items or, without a basket, the rations.
+ */
+export function listSheetItems(context) {
+  const { catalog } = context;
+  const basketItems = loadBasket(context).lines.flatMap(({ item }) => findItem(catalog, item) ?? []);
+  const rations = catalog.items.filter(({ category }) => category === "ration");
+  return basketItems.length > 0 ? basketItems : rations.slice(0, MAX_LINE_COUNT);
 }

@@ -1,30 +1,31 @@
 /** @file Sends the queue's entries, and retries each with its id until the node gives a final answer. */
 
 import { ApiError, INVALID_REQUEST_STATUSES, hasStatus, isQuestion } from "./api.js";
-import {
-  fetchCandidates,
-  findEarlierIssue,
-  getSubmissionKey,
-  mayBeLostTry,
-  mayHaveUnlistedIssue,
-  selectDuplicates,
-} from "./duplicates.js";
 import { describeResult } from "./entry-text.js";
-import { createIssueRequest, getLines, getSubmissionState, isIssue, multiplyLines } from "./entry.js";
+import {
+  awaitsIssue,
+  createIssueRequest,
+  getLines,
+  getSubmissionState,
+  isHouseholdIssue,
+  isIssue,
+  mayDependOn,
+  multiplyLines,
+} from "./entry.js";
 import { describeError, startPolling } from "./polling.js";
-import { isCardChecked, isFinal } from "./queue.js";
-import { mayDependOn } from "./similarity.js";
+import { isFinal } from "./queue.js";
+import { isOutage } from "./status-text.js";
 
-/** @import { Services } from "./duplicates.js" */
 /** @import { Question } from "./question.js" */
-/** @import { EntryRequest, QueueEntry, Submission } from "./types.js" */
+/** @import { EntryRequest, QueueEntry, Services, Submission } from "./types.js" */
 
 const POLL_INTERVAL_MS = 1000;
 const COMMIT_WAIT_S = 5;
+/** The time within which an entry commits, unless there is an outage. */
+const COMMIT_DEADLINE_MS = 45_000;
+const QUESTION_REFRESH_INTERVAL_MS = 10_000;
 /** The node has recorded nothing for a try with one of these statuses, and would refuse it again. */
 const FINAL_REFUSAL_STATUSES = [...INVALID_REQUEST_STATUSES, 403, 404, 409];
-/** The node has recorded nothing for a try with one of these statuses, but may accept the next. */
-const TEMPORARY_REFUSAL_STATUSES = [412, 429];
 
 /**
  * @param {Submission} submission
@@ -38,15 +39,8 @@ export function convertToChanges(submission) {
     reason: describeResult(submission),
     ledgerDate,
     remainders,
+    question: undefined,
   };
-}
-
-/**
- * @param {Submission} earlierIssue
- * @returns {Partial<QueueEntry>} The changes with which a scan displays `earlierIssue` instead of issuing again.
- */
-function adoptIssue(earlierIssue) {
-  return { ...convertToChanges(earlierIssue), isAdopted: true, isRescanned: true };
 }
 
 /**
@@ -66,19 +60,27 @@ function isEqualJson(left, right) {
   return JSON.stringify(left) === JSON.stringify(right);
 }
 
+/**
+ * @param {Question} [question]
+ * @returns {string[]} What the user sees of `question`.
+ */
+function listTexts(question) {
+  return question ? [question.text, ...question.answers.map(({ label }) => label)] : [];
+}
+
 /** Dispatches `change` when `error` changes. */
 export class Delivery extends EventTarget {
-  #services;
   #api;
   #queue;
+  #statusFeed;
   #errors = { send: "", watch: "" };
 
   /** @param {Services} services */
-  constructor(services) {
+  constructor({ api, queue, statusFeed }) {
     super();
-    this.#services = services;
-    this.#api = services.api;
-    this.#queue = services.queue;
+    this.#api = api;
+    this.#queue = queue;
+    this.#statusFeed = statusFeed;
   }
 
   /** @returns {string} Why entries are delayed, or the empty string. */
@@ -101,9 +103,19 @@ export class Delivery extends EventTarget {
       });
       this.#queue.addEventListener("change", wake);
     }
+    this.#statusFeed.addEventListener("change", () => this.#markDelayedIssues());
+  }
+
+  async #markDelayedIssues() {
+    for (const entry of this.#queue.entries) {
+      const isDelayed = isOutage(this.#statusFeed.status) || Date.now() - entry.createdUnixMs > COMMIT_DEADLINE_MS;
+      if (isDelayed && !entry.wasDelayed && !isFinal(entry) && isHouseholdIssue(entry.request))
+        await this.#updateOpenEntry(entry.id, { wasDelayed: true });
+    }
   }
 
   async #sendEntries() {
+    await this.#queueFlags();
     let heldError;
     /** @type {EntryRequest[]} Later entries keep their order after these. A held issue has moved no goods yet. */
     const heldRequests = [];
@@ -114,64 +126,96 @@ export class Delivery extends EventTarget {
         continue;
       }
       try {
-        await (entry.question ? this.#recheckQuestion(entry) : this.#sendEntry(entry));
+        await this.#sendEntry(entry);
       } catch (error) {
         if (isQuestion(error)) {
-          await this.#recordQuestion(entry, error.question);
+          await this.#handleQuestion(entry, error.question, error.repeatedEntry);
+        } else if (error instanceof ApiError && error.status === 503 && this.#statusFeed.status?.state === "ready") {
+          // The node holds an entry that depends on a doubtful date, but accepts those that do not.
+          heldError = new Error(error.detail);
           holdEntry();
-          continue;
+        } else if (hasStatus(error, ...FINAL_REFUSAL_STATUSES)) {
+          await this.#recordRefusal(entry, describeError(error));
+        } else {
+          throw error;
         }
-        // Another device was faster. The next run starts at once, and checks this entry again before any later one.
-        if (hasStatus(error, 412)) return;
-        // The node holds an entry that depends on a disputed date, but accepts those that do not.
-        if (hasStatus(error, 503) && entry.firstTriedHeight !== null) {
-          heldError = error;
-          holdEntry();
-          continue;
-        }
-        if (!hasStatus(error, ...FINAL_REFUSAL_STATUSES)) throw error;
-        await this.#queue.updateEntry(entry.id, (stored) => {
-          // Another tab may have had its try accepted, or may have given up while this tab's was open.
-          if (!["queued", "unknown"].includes(stored.state)) return null;
-          if (stored.firstTriedHeight === null) return { state: "refused", reason: describeError(error) };
-          // The refusal of a retry does not show that the earlier try was refused.
-          return entry.firstTriedHeight === null ? null : { state: "unknown", reason: describeError(error) };
-        });
       }
     }
     if (heldError) throw heldError;
   }
 
+  /** Flags the issues whose cards were reported as wrong while they were pending. */
+  async #queueFlags() {
+    for (const entry of this.#queue.entries.filter((other) => other.needsFlag && isFinal(other))) {
+      if (entry.isAdopted || entry.state !== "applied") {
+        await this.#queue.updateEntry(entry.id, () => ({ needsFlag: false }));
+        // The scan has issued nothing, unless its outcome is unknown.
+        if (entry.state !== "unknown") await this.#queue.removeEntry(entry.id);
+        continue;
+      }
+      const flag = { kind: "flag", target_sequence: Number(entry.submission?.sequence) };
+      await this.#queue.addEntry(flag, { id: `${entry.id}-flag` });
+      await this.#queue.updateEntry(entry.id, () => ({ needsFlag: false }));
+    }
+  }
+
+  /**
+   * @param {QueueEntry} entry As it was before the refused try.
+   * @param {string} reason
+   */
+  async #recordRefusal(entry, reason) {
+    await this.#queue.updateEntry(entry.id, (stored) => {
+      // Another tab may have had its try accepted, or may have given up while this tab's was open.
+      if (!["queued", "unknown"].includes(stored.state)) return null;
+      if (stored.firstTriedHeight === null) return { state: "refused", reason };
+      // The refusal of a retry does not show that the earlier try was refused.
+      return entry.firstTriedHeight === null ? null : { state: "unknown", reason };
+    });
+  }
+
   /**
    * @param {QueueEntry} entry
-   * @param {Question | undefined} question Ignored if the user has answered another one meanwhile.
+   * @param {Question} question
+   * @param {Submission} [repeatedEntry] The latest entry that `entry` may repeat.
    */
-  async #recordQuestion(entry, question) {
-    if (isEqualJson(entry.question, question)) return;
+  async #handleQuestion(entry, question, repeatedEntry) {
+    // Another tab has sent the entry meanwhile.
+    if (repeatedEntry?.id === entry.id) return this.#recordSubmission(entry, repeatedEntry);
+    if (repeatedEntry?.status !== "committed" || !isHouseholdIssue(entry.request))
+      return this.#recordQuestion(entry, question, awaitsIssue(entry.request, repeatedEntry));
+    // The scan displays the earlier issue, with what a further one could get.
+    const request = await this.#resolveRequest(entry);
+    const { remainders } = await this.#api.predictOutcome(request).catch(() => ({ remainders: undefined }));
+    const earlierIssues = question.answers[0]?.fields.distinct_from;
+    const changes = { request, remainders, earlierIssues, isPerPerson: false, isAdopted: true, isRescanned: true };
     await this.#queue.updateEntry(entry.id, (stored) =>
-      stored.state === "queued" && isEqualJson(stored.answers, entry.answers) ? { question } : null,
+      stored.state === "queued" ? { ...convertToChanges(repeatedEntry), ...changes } : null,
     );
   }
 
   /**
-   * A question ends with its cause. A prediction records nothing, so the user can cancel the entry at any time.
    * @param {QueueEntry} entry
+   * @param {Question | undefined} question Ignored if the user has answered another one meanwhile.
+   * @param {boolean} isAwaitingIssue
    */
-  async #recheckQuestion(entry) {
-    await this.#api.predictOutcome(entry.request);
-    await this.#recordQuestion(entry, undefined);
+  async #recordQuestion(entry, question, isAwaitingIssue) {
+    // The fields of an answer may differ in every reply, and each write starts another run at once.
+    const isSame = isEqualJson(listTexts(entry.question), listTexts(question));
+    const isFresh = Math.abs(Date.now() - (entry.askedUnixMs ?? 0)) < QUESTION_REFRESH_INTERVAL_MS;
+    if (isSame && isFresh && entry.isAwaitingIssue === isAwaitingIssue) return;
+    const changes = { question, isAwaitingIssue, askedUnixMs: Date.now() };
+    await this.#queue.updateEntry(entry.id, (stored) =>
+      stored.state === "queued" && isEqualJson(stored.answers, entry.answers) ? changes : null,
+    );
   }
 
   /** @param {QueueEntry} entry */
   async #sendEntry(entry) {
     const { id, author, firstTriedHeight } = entry;
     const submission = firstTriedHeight !== null && (await this.#api.findSubmission(id, 0));
-    if (submission) return this.#recordSubmission(submission);
+    if (submission) return this.#recordSubmission(entry, submission);
     // The node records the token's name with an entry, so another user must first adopt it.
     if (author !== this.#api.session.name) return;
-    // Earlier releases saved a dialog's entry without its check.
-    if (!entry.duplicateCheck && !entry.prerequisiteId && !isIssue(entry.request))
-      return this.#updateOpenEntry(id, { duplicateCheck: { displayedHeight: Infinity, acceptedKeys: [] } });
     const prerequisite = this.#queue.entries.find((other) => other.id === entry.prerequisiteId);
     if (prerequisite && firstTriedHeight === null && prerequisite.state !== "applied") {
       const cause = prerequisite.state === "unknown" ? "has no known result" : "failed";
@@ -179,60 +223,29 @@ export class Delivery extends EventTarget {
       if (isFinal(prerequisite)) await this.#updateOpenEntry(id, { state: "refused", reason });
       return;
     }
-
-    const isOutdated = isIssue(entry.request) && this.#queue.classifyVisit(entry) === "earlier";
-    if (isOutdated && firstTriedHeight === null) return this.#abandonIssue(entry, "refused");
-
+    if (isIssue(entry.request) && !entry.isAwaitingIssue && this.#queue.classifyVisit(entry) === "earlier")
+      return this.#abandonIssue(entry);
     if (firstTriedHeight === null && (await this.#needsCurrentRegister(entry))) return;
-
-    // Another device may have entered the same since the last try, so each try has a check of its own.
-    const { request: checkedRequest, duplicateCheck, createdUnixMs } = entry;
-    const isChecked = duplicateCheck !== undefined || isCardChecked(entry);
-    const { candidates = [], checkedId } = isChecked
-      ? await fetchCandidates(this.#services, checkedRequest, duplicateCheck, createdUnixMs)
-      : {};
-    // Another tab may have sent the entry meanwhile.
-    if (duplicateCheck && !candidates.some((candidate) => candidate.id === id)) {
-      const duplicates = selectDuplicates(this.#services, candidates, checkedRequest, duplicateCheck, createdUnixMs);
-      if (duplicates.some((duplicate) => mayBeLostTry(duplicate, entry)))
-        return this.#updateOpenEntry(id, { state: "unknown" });
-      // A held entry is checked on, because the entries that it resembles may be rejected or reversed.
-      const listKeys = (/** @type {Submission[]} */ submissions = []) => submissions.map(getSubmissionKey).join("\n");
-      if (listKeys(duplicates) !== listKeys(entry.duplicates)) {
-        await this.#queue.updateEntry(id, (stored) =>
-          isFinal(stored) || stored.duplicateCheck?.acceptedKeys.length !== duplicateCheck.acceptedKeys.length
-            ? null
-            : { duplicates: duplicates.length > 0 ? duplicates : undefined },
-        );
-      }
-      if (duplicates.length > 0 || entry.duplicates) return;
+    // A question ends with its cause. A prediction records nothing, so the user can cancel the entry at any time.
+    if (entry.question) {
+      await this.#api.predictOutcome(await this.#resolveRequest(entry), entry);
+      return this.#recordQuestion(entry, undefined, false);
     }
-    const earlierIssue = isCardChecked(entry) ? findEarlierIssue(this.#services, candidates, entry) : undefined;
-    if (earlierIssue?.status === "pending") {
-      if (entry.awaitedId !== earlierIssue.id) await this.#updateOpenEntry(id, { awaitedId: earlierIssue.id });
-      return;
-    }
-    // An issue without an id may be this entry's earlier try.
-    if (earlierIssue && firstTriedHeight !== null)
-      return this.#updateOpenEntry(id, earlierIssue.id ? adoptIssue(earlierIssue) : { state: "unknown" });
-    // The node has no earlier try under its id, but may have lost one with its disk.
-    if (isOutdated) return this.#abandonIssue(entry, "unknown");
 
-    const changes = firstTriedHeight === null ? await this.#prepareFirstTry(entry, candidates, earlierIssue) : {};
+    const changes = firstTriedHeight === null ? await this.#prepareFirstTry(entry) : {};
     const oldEntry = await this.#queue.updateEntry(id, (stored) => {
-      if (isFinal(stored) || stored.duplicates || stored.question) return null;
+      if (isFinal(stored) || stored.question || !isEqualJson(stored.answers, entry.answers)) return null;
       if (stored.firstTriedHeight !== null) return { openTryCount: (stored.openTryCount ?? 1) + 1 };
       // If another tab's refusal has made this a first try, the next run prepares it.
       return firstTriedHeight === null ? { ...changes, openTryCount: 1 } : null;
     });
     if (!oldEntry) return;
-    const { request, state } = oldEntry.firstTriedHeight === null ? { ...oldEntry, ...changes } : oldEntry;
-    if (state !== "queued") return;
+    const newEntry = oldEntry.firstTriedHeight === null ? { ...oldEntry, ...changes } : oldEntry;
+    if (newEntry.state !== "queued") return;
     try {
-      await this.#submitEntry(id, request, oldEntry.firstTriedHeight, checkedId);
+      await this.#submitEntry(newEntry, oldEntry.firstTriedHeight);
     } catch (error) {
-      if (hasStatus(error, ...FINAL_REFUSAL_STATUSES, ...TEMPORARY_REFUSAL_STATUSES))
-        await this.#queue.updateEntry(id, closeRefusedTry);
+      if (hasStatus(error, ...FINAL_REFUSAL_STATUSES, 429)) await this.#queue.updateEntry(id, closeRefusedTry);
       throw error;
     }
   }
@@ -243,18 +256,21 @@ export class Delivery extends EventTarget {
    *   changed, or a card that the node does not know may have replaced one that has collected.
    */
   async #needsCurrentRegister({ request, isPerPerson }) {
-    if (!this.#services.statusFeed.lastStatus.stale || request.household === undefined) return false;
+    if (!this.#statusFeed.lastStatus.stale || request.household === undefined) return false;
     const { stale, status } = await this.#api.read(`households/${encodeURIComponent(request.household)}`);
     return stale && (Boolean(isPerPerson) || status === "unknown");
   }
 
   /**
-   * Ends an issue whose household has left, unless another tab has tried it meanwhile.
+   * Ends an issue whose household has left, unless another tab has tried it meanwhile. The node has no earlier try under
+   * its id, but may have lost one with its disk.
    * @param {QueueEntry} entry
-   * @param {"refused" | "unknown"} state
    */
-  async #abandonIssue({ id, firstTriedHeight }, state) {
-    const cause = "the depot's computer could not be reached for hours after the scan.";
+  async #abandonIssue({ id, firstTriedHeight, question }) {
+    const cause = question
+      ? "its question had no answer for hours after the scan."
+      : "the depot's computer could not be reached for hours after the scan.";
+    const state = firstTriedHeight === null ? "refused" : "unknown";
     const reason = state === "refused" ? `Nothing was issued: ${cause}` : cause;
     await this.#queue.updateEntry(id, (stored) =>
       isFinal(stored) || stored.firstTriedHeight !== firstTriedHeight ? null : { state, reason },
@@ -262,65 +278,80 @@ export class Delivery extends EventTarget {
   }
 
   /**
-   * @param {string} id
-   * @param {EntryRequest} request
+   * @param {QueueEntry} entry
    * @param {number | null} firstTriedHeight `null` on the first try.
-   * @param {string} [checkedId]
    */
-  async #submitEntry(id, request, firstTriedHeight, checkedId) {
+  async #submitEntry(entry, firstTriedHeight) {
     try {
-      await this.#recordSubmission(await this.#api.submitEntry(id, request, firstTriedHeight, checkedId));
+      await this.#recordSubmission(entry, await this.#api.submitEntry(entry, firstTriedHeight));
     } catch (error) {
       // After a lost disk, the node cannot tell a first try from a retry unless the client states a height.
       if (!(error instanceof ApiError && error.status === 428 && firstTriedHeight === null)) throw error;
-      await this.#updateOpenEntry(id, { firstTriedHeight: error.height });
-      await this.#submitEntry(id, request, error.height, checkedId);
+      await this.#updateOpenEntry(entry.id, { firstTriedHeight: error.height });
+      await this.#submitEntry(entry, error.height);
     }
+  }
+
+  /**
+   * @param {QueueEntry} entry
+   * @returns {Promise<EntryRequest>} Its request, for the whole household.
+   */
+  async #resolveRequest({ request, isPerPerson, answers }) {
+    if (!isPerPerson) return request;
+    const { size } = await this.#api.read(`households/${encodeURIComponent(request.household ?? "")}`);
+    // A card that may not collect has size 0. It is submitted with factor 1, so that the ledger gives the reason.
+    return { ...createIssueRequest(request, multiplyLines(getLines(request), size || 1)), ...answers };
   }
 
   /**
    * Fails while the node is down or catching up, so the entry stays untried and can be cancelled.
    * @param {QueueEntry} entry
-   * @param {Submission[]} candidates The node's entries that may concern `entry`.
-   * @param {Submission} [earlierIssue] The one of `candidates` that a scan would repeat.
    * @returns {Promise<Partial<QueueEntry>>}
    */
-  async #prepareFirstTry(entry, candidates, earlierIssue) {
-    let { request } = entry;
-    if (entry.isPerPerson) {
-      const { size } = await this.#api.read(`households/${encodeURIComponent(request.household ?? "")}`);
-      // A card that may not collect has size 0. It is submitted with factor 1, so that the ledger gives the reason.
-      request = { ...createIssueRequest(request, multiplyLines(getLines(request), size || 1)), ...entry.answers };
-    }
-    const { reason, remainders, rejection_code: rejectionCode } = await this.#api.predictOutcome(request);
-    // The ledger's refusal names the earlier collection and what remains.
-    if (earlierIssue && rejectionCode !== "household_limit")
-      return { ...adoptIssue(earlierIssue), request, isPerPerson: false };
-    if (isCardChecked(entry) && !reason && (await mayHaveUnlistedIssue(this.#services, candidates, entry))) {
-      const cause = "This card may have collected here just now, in an entry that the depot's computer does not have.";
-      return { request, isPerPerson: false, state: "refused", reason: cause, isRescanned: true, isGapRefusal: true };
-    }
+  async #prepareFirstTry(entry) {
+    const request = await this.#resolveRequest(entry);
+    const { reason, remainders } = await this.#api.predictOutcome(request, entry);
     // A refusal that still holds is not worth a second entry's airtime.
     if (reason && entry.isAfterRefusal)
       return { request, isPerPerson: false, state: "refused", reason: describeResult({ reason }), remainders };
     return { request, isPerPerson: false, warning: reason, firstTriedHeight: this.#api.getKnownHeight() };
   }
 
-  /** @param {Submission} submission */
-  async #recordSubmission(submission) {
-    await this.#updateOpenEntry(submission.id, {
-      ...convertToChanges(submission),
-      duplicates: undefined,
-      question: undefined,
-    });
+  /**
+   * @param {QueueEntry} entry
+   * @param {Submission} submission
+   */
+  async #recordSubmission(entry, submission) {
+    const lostTry = await this.#findLostTry(entry.id, submission);
+    // Another device may have made an equal issue, and handed the goods over.
+    const adoption = lostTry && { isAdopted: true, isRescanned: isIssue(entry.request) };
+    await this.#updateOpenEntry(entry.id, { ...convertToChanges(lostTry ?? submission), ...adoption });
+  }
+
+  /**
+   * @param {string} id
+   * @param {Submission} submission The node's reply for `id`.
+   * @returns {Promise<Submission | undefined>} An equal entry whose id the node has lost, which committed after the first
+   *   try of `id` and belongs to no other entry of the queue.
+   */
+  async #findLostTry(id, { equal_sequences: sequences = [] }) {
+    const { entries } = this.#queue;
+    const firstTriedHeight = entries.find((entry) => entry.id === id)?.firstTriedHeight ?? Infinity;
+    for (const sequence of sequences.toReversed()) {
+      if (entries.some((entry) => entry.submission?.sequence === sequence)) continue;
+      const [equalEntry] = (await this.#api.read("entries", { without_id: true, sequence })).entries;
+      if (equalEntry?.height > firstTriedHeight) return equalEntry;
+    }
+    return undefined;
   }
 
   /** A depot's entries commit in order, so one long poll for the oldest serves all and spares the connection pool. */
   async #watchEntries() {
-    for (const { id } of this.#queue.entries.filter((entry) => entry.state === "pending")) {
-      const submission = await this.#api.findSubmission(id, COMMIT_WAIT_S);
+    for (const entry of this.#queue.entries.filter(({ state }) => state === "pending")) {
+      const submission = await this.#api.findSubmission(entry.id, COMMIT_WAIT_S);
       if (submission && getSubmissionState(submission) === "pending") return;
-      await (submission ? this.#recordSubmission(submission) : this.#updateOpenEntry(id, { state: "queued" }));
+      if (submission) await this.#recordSubmission(entry, submission);
+      else await this.#updateOpenEntry(entry.id, { state: "queued" });
     }
   }
 

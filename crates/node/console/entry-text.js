@@ -97,11 +97,21 @@ export function describeSubject(catalog, request) {
 }
 
 /**
- * @param {Pick<Submission, "reason" | "reversed_by">} submission
+ * @param {Catalog} catalog
+ * @param {Pick<Submission, "over_allowance">} result
+ * @returns {string} Which allowances a late issue exceeds, or the empty string.
+ */
+export function describeExcess(catalog, { over_allowance: items = [] }) {
+  const names = items.map((item) => getItemName(catalog, item)).join(", ");
+  return names && `With this, the household is over its allowance of ${names}`;
+}
+
+/**
+ * @param {Partial<Pick<Submission, "entry" | "reason" | "reversed_by">>} submission
  * @returns {string} Why the entry has no effect, or the empty string.
  */
-export function describeResult({ reason, reversed_by: reversal }) {
-  return reversal
-    ? `Reversed by ${reversal.sequence === null ? "the officers" : `entry ${reversal.sequence}`}.`
-    : formatSentence(reason?.replace(REMAINDERS_CLAUSE, "") ?? "");
+export function describeResult({ entry, reason, reversed_by: reversal }) {
+  if (!reversal) return formatSentence(reason?.replace(REMAINDERS_CLAUSE, "") ?? "");
+  const author = reversal.sequence === null ? "the officers" : `entry ${reversal.sequence}`;
+  return `${entry?.kind === "flag" ? "Dismissed" : "Reversed"} by ${author}.`;
 }

@@ -17,10 +17,38 @@ export function normalizeCard(text) {
 
 /**
  * @param {EntryRequest} request
- * @returns {boolean} Whether goods are handed over on the entry's verdict.
+ * @returns {boolean} Whether goods are handed over on the entry's verdict. Those of a dated issue have left already.
  */
-export function isIssue(request) {
-  return request.kind === "issue" || request.kind === "basket";
+export function isIssue({ kind, occurred_on: occurredOn = "now" }) {
+  return (kind === "issue" || kind === "basket") && occurredOn === "now";
+}
+
+/**
+ * @param {EntryRequest} request
+ * @returns {boolean}
+ */
+export function isHouseholdIssue(request) {
+  return isIssue(request) && request.household !== undefined;
+}
+
+/**
+ * @param {EntryRequest} request
+ * @param {Submission} [repeatedEntry] What the node says that `request` may repeat.
+ * @returns {boolean} Whether `request` waits for the result of a scan: if that is refused, `request` repeats nothing.
+ */
+export function awaitsIssue(request, repeatedEntry) {
+  return repeatedEntry?.status === "pending" && (isHouseholdIssue(repeatedEntry.entry) || isHouseholdIssue(request));
+}
+
+/**
+ * @param {EntryRequest} earlier
+ * @param {EntryRequest} later
+ * @returns {boolean} Whether the outcome of `later` may depend on `earlier`. An entry without goods may concern any.
+ */
+export function mayDependOn(earlier, later) {
+  const [earlierLines, laterLines] = [getLines(earlier), getLines(later)];
+  if (earlierLines.length === 0 || laterLines.length === 0) return true;
+  return earlierLines.some((line) => laterLines.some(({ item }) => item === line.item));
 }
 
 /**
@@ -36,7 +64,7 @@ export function hasWaybill({ kind, counterparty }) {
  * @returns {boolean} Whether a clerk's token cannot submit `request`.
  */
 export function needsSupervisor(request) {
-  return !isIssue(request) && !hasWaybill(request) && !["receive", "confirm", "flag"].includes(request.kind);
+  return !hasWaybill(request) && !["issue", "basket", "receive", "confirm", "flag"].includes(request.kind);
 }
 
 /**

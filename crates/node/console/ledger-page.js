@@ -1,5 +1,6 @@
 /** @file The frame of a page that displays ledger data, keeps it current, and marks it when it is not. */
 
+import { hasStatus } from "./api.js";
 import { createAlert, createButton, createElement, updateText } from "./dom.js";
 import { isIssue } from "./entry.js";
 import { formatDate, formatSentence, formatTime } from "./format.js";
@@ -10,6 +11,9 @@ import { getVerdict } from "./verdict.js";
 /** @import { Api } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Context } from "./types.js" */
+
+/** What the user has typed into a page is invalid. That says nothing about the age of the page's data. */
+export class InputError extends Error {}
 
 /**
  * @param {Context} context
@@ -57,6 +61,7 @@ export function createLedgerPage(context, children, load, intervalMs = 2000) {
   );
   /** @type {{isStale: boolean, unixMs: number} | null} */
   let lastLoad = null;
+  let hasInvalidInput = false;
 
   async function loadPage() {
     /** @type {{height: number, stale: boolean}[]} */
@@ -65,6 +70,9 @@ export function createLedgerPage(context, children, load, intervalMs = 2000) {
       const reply = await api.read(path, { ...parameters, allow_stale: true });
       replies.push(reply);
       return reply;
+    }).catch((error) => {
+      hasInvalidInput = error instanceof InputError || hasStatus(error, 422);
+      throw error;
     });
     if (replies.length === 0) return;
     context.displayedHeight = Math.min(...replies.map(({ height }) => height));
@@ -82,7 +90,7 @@ export function createLedgerPage(context, children, load, intervalMs = 2000) {
     let notice = "";
     if (lastLoad?.isStale || (lastLoad && statusFeed.status?.state === "catching_up")) {
       notice = `Old data: this is what the depot's computer stored up to ${formatDate(statusFeed.lastStatus.date)}. Later entries may be missing.`;
-    } else if (lastLoad && message) {
+    } else if (lastLoad && message && !hasInvalidInput) {
       notice = `Old data: this page was last updated on ${formatTime(lastLoad.unixMs)}.`;
     }
     updateText(staleNotice, notice);

@@ -1,12 +1,11 @@
 /** @file The cards that show each queue entry's verdict. */
 
 import { createAlert, createButton, createElement, updateChildren, updateText } from "./dom.js";
-import { getSubmissionKey } from "./duplicates.js";
 import { describeDetails, describeGoods, describeLine, describeSubject } from "./entry-text.js";
 import { createIssueRequest, getLines, isIssue, needsSupervisor } from "./entry.js";
 import { formatQuantity, formatTime, getItemName } from "./format.js";
 import { describeError } from "./polling.js";
-import { isCardChecked, isFinal, isRemovable } from "./queue.js";
+import { acceptDisplayedIssues, isFinal, isRemovable } from "./queue.js";
 import { getVerdict } from "./verdict.js";
 
 /** @import { Catalog, Context, Line, QueueEntry, Remainder } from "./types.js" */
@@ -45,8 +44,8 @@ function renderRemainder(catalog, { item, allowance, stock }) {
  * @param {QueueEntry} entry
  * @returns {Line[]} The part of a refused issue that is within the allowance and the stock.
  */
-function listRemainingLines({ request, remainders }) {
-  return (remainders ?? [])
+export function listRemainingLines({ request, remainders = [], isGivenOnPaper }) {
+  return (isGivenOnPaper ? [] : remainders)
     .filter(({ available }) => available > 0)
     .map(({ item, available }) => ({
       ...getLines(request).find((line) => line.item === item),
@@ -56,33 +55,22 @@ function listRemainingLines({ request, remainders }) {
 }
 
 /**
- * @param {QueueEntry} entry
- * @returns {Partial<QueueEntry> | null}
- */
-function acceptDuplicates({ duplicateCheck, duplicates }) {
-  if (!duplicateCheck || !duplicates) return null;
-  const acceptedKeys = [...duplicateCheck.acceptedKeys, ...duplicates.map(getSubmissionKey)];
-  return { duplicateCheck: { ...duplicateCheck, acceptedKeys }, duplicates: undefined };
-}
-
-/**
  * @param {Context} context
  * @param {QueueEntry} entry
  * @returns {Action[]} The actions that every page offers, except the one that removes the card.
  */
 function listCommonActions({ api, queue, hasRole }, entry) {
-  const { id, state, author, request, basketText, acceptedSequences, isGapAccepted } = entry;
-  if (entry.duplicates) return [["Submit it anyway", () => queue.updateEntry(id, acceptDuplicates)]];
-  if (entry.question && state === "queued")
-    return entry.question.answers.map(({ label, fields }) => [label, () => queue.answerQuestion(id, fields)]);
+  const { id, state, author, request, basketText, question } = entry;
   if (state === "queued" && author !== api.session.name) {
     if (!hasRole(needsSupervisor(request) ? "supervisor" : "clerk")) return [];
     return [["Send in my name", () => queue.updateEntry(id, () => ({ author: api.session.name }))]];
   }
+  if (question && state === "queued" && !entry.isAwaitingIssue)
+    return question.answers.map(({ label }) => [label, () => queue.answerQuestion(id, label)]);
   const lines = listRemainingLines(entry);
-  const check = { needsCardCheck: isCardChecked(entry), acceptedSequences, isGapAccepted };
+  const answers = { ...entry.answers, ...acceptDisplayedIssues([entry]) };
   const issueRemainder = () =>
-    queue.addEntry(createIssueRequest(request, lines), { replacedId: id, basketText, ...check });
+    queue.addEntry({ ...createIssueRequest(request, lines), ...answers }, { replacedId: id, basketText, answers });
   return lines.length > 0 ? [["Issue what remains", issueRemainder]] : [];
 }
 

@@ -1,18 +1,19 @@
 /** @file This device's entries, from the scan until the user clears their result. All tabs share one queue. */
 
+import { getMidnightUnixMs } from "./dates.js";
 import { isIssue } from "./entry.js";
 import { DAY_MS } from "./format.js";
 import { QueueStore } from "./queue-store.js";
 
 /** @import { Api } from "./api.js" */
 /** @import { StatusFeed } from "./status-feed.js" */
-/** @import { EntryRequest, NewQueueEntry, QueueEntry } from "./types.js" */
+/** @import { Catalog, DistinctFrom, EntryRequest, NewQueueEntry, QueueEntry } from "./types.js" */
 
 /** Within this time of its scan, an issue is taken to belong to the household's current visit. */
-export const VISIT_DURATION_MS = 30 * 60_000;
+const VISIT_DURATION_MS = 30 * 60_000;
 /** After this time it is taken to belong to an earlier visit. In between, the clerk is asked. */
-export const SHIFT_DURATION_MS = 8 * 3_600_000;
-export const ID_PREFIX = "console-";
+const SHIFT_DURATION_MS = 8 * 3_600_000;
+const ID_PREFIX = "console-";
 /** An applied entry that nobody cleared is removed after this time. It remains on the node. */
 const RETENTION_MS = 7 * DAY_MS;
 
@@ -35,15 +36,23 @@ export function isFinal(entry) {
  * @returns {boolean} Whether `entry` has a result, was never sent or is held back. Any other entry may still commit.
  */
 export function isRemovable(entry) {
-  return isFinal(entry) || entry.firstTriedHeight === null || Boolean(entry.duplicates ?? entry.question);
+  return isFinal(entry) ? !entry.needsFlag : entry.firstTriedHeight === null || entry.question !== undefined;
 }
 
 /**
- * @param {QueueEntry} entry
- * @returns {boolean} Whether the node is asked for an earlier issue to the card before each try.
+ * @param {QueueEntry[]} entries Those of one card.
+ * @returns {{distinct_from: DistinctFrom}} The answer that a further issue repeats none of those that `entries` display.
  */
-export function isCardChecked({ isScan, needsCardCheck }) {
-  return Boolean(isScan || needsCardCheck);
+export function acceptDisplayedIssues(entries) {
+  const answers = entries.flatMap(({ request, earlierIssues }) => [request.distinct_from ?? {}, earlierIssues ?? {}]);
+  const sequences = entries.flatMap(({ submission }) => submission?.sequence ?? []);
+  return {
+    distinct_from: {
+      ids: [...new Set([...entries.map(({ id }) => id), ...answers.flatMap(({ ids = [] }) => ids)])],
+      sequences: [...new Set([...sequences, ...answers.flatMap((answer) => answer.sequences ?? [])])],
+      includes_unlisted: answers.some((answer) => answer.includes_unlisted),
+    },
+  };
 }
 
 /**
@@ -59,19 +68,21 @@ export class Queue extends EventTarget {
   /** @type {QueueEntry[]} In insertion order. */
   entries = [];
   #userName;
+  #catalog;
   #statusFeed;
   #store;
   #otherTabs;
 
   /**
    * @param {Api} api
+   * @param {Catalog} catalog
    * @param {StatusFeed} statusFeed
    * @returns {Promise<Queue>}
    */
-  static async open(api, statusFeed) {
+  static async open(api, catalog, statusFeed) {
     const name = `slotledger/${api.chainId}/${api.session.depot}/queue`;
     const store = await QueueStore.open(name);
-    const queue = new Queue(api.session.name, statusFeed, store, new BroadcastChannel(name));
+    const queue = new Queue(api.session.name, catalog, statusFeed, store, new BroadcastChannel(name));
     for (const entry of store.getLoggedEntries()) await queue.#insertEntry(entry);
     await queue.#write((entries, objectStore) => {
       const oldEntries = entries.filter(
@@ -84,13 +95,15 @@ export class Queue extends EventTarget {
 
   /**
    * @param {string} userName
+   * @param {Catalog} catalog
    * @param {StatusFeed} statusFeed
    * @param {QueueStore} store
    * @param {BroadcastChannel} otherTabs
    */
-  constructor(userName, statusFeed, store, otherTabs) {
+  constructor(userName, catalog, statusFeed, store, otherTabs) {
     super();
     this.#userName = userName;
+    this.#catalog = catalog;
     this.#statusFeed = statusFeed;
     this.#store = store;
     this.#otherTabs = otherTabs;
@@ -108,7 +121,8 @@ export class Queue extends EventTarget {
     const { date, stale } = this.#statusFeed.lastStatus;
     const dayCount = ledgerDate && !stale ? (Date.parse(date) - Date.parse(ledgerDate)) / DAY_MS : 0;
     if (ageMs > SHIFT_DURATION_MS || dayCount > 1) return "earlier";
-    const isAfterMidnight = dayCount === 1 && Math.abs(Date.now() - Date.parse(date)) < VISIT_DURATION_MS;
+    const sinceMidnightMs = Date.now() - getMidnightUnixMs(this.#catalog, date);
+    const isAfterMidnight = dayCount === 1 && Math.abs(sinceMidnightMs) < VISIT_DURATION_MS;
     return Math.abs(ageMs) > VISIT_DURATION_MS || (dayCount !== 0 && !isAfterMidnight) ? "uncertain" : "current";
   }
 
@@ -131,12 +145,14 @@ export class Queue extends EventTarget {
 
   /**
    * @param {string} id
-   * @param {Record<string, any>} fields Those of an answer to the entry's question.
+   * @param {string} label That of an answer to the entry's question.
    */
-  async answerQuestion(id, fields) {
-    await this.updateEntry(id, ({ question, request, answers }) =>
-      question ? { question: undefined, request: { ...request, ...fields }, answers: { ...answers, ...fields } } : null,
-    );
+  async answerQuestion(id, label) {
+    await this.updateEntry(id, ({ question, request, answers }) => {
+      const fields = question?.answers.find((answer) => answer.label === label)?.fields;
+      if (!fields) return null;
+      return { question: undefined, request: { ...request, ...fields }, answers: { ...answers, ...fields } };
+    });
   }
 
   /**
@@ -206,11 +222,14 @@ export class Queue extends EventTarget {
     const cardEntries = entries.filter(
       ({ request, scanSuffix }) => isIssue(request) && request.household === scan.request.household && !scanSuffix,
     );
+    // The node does not count a reversed issue as a repetition, so its card stays until the clerk has seen it.
+    const isOutdated = (/** @type {QueueEntry} */ entry) =>
+      entry.state !== "reversed" && isRemovable(entry) && this.classifyVisit(entry) === "earlier";
     const visitEntries = cardEntries.filter(
-      (entry) => !isRefusal(entry) && !(isRemovable(entry) && this.classifyVisit(entry) === "earlier"),
+      (entry) => !isOutdated(entry) && (!isRefusal(entry) || entry.isGivenOnPaper),
     );
     const previous = cardEntries.at(-1);
-    const isAfterRefusal = previous !== undefined && isRefusal(previous);
+    const isAfterRefusal = previous !== undefined && isRefusal(previous) && !previous.isGivenOnPaper;
     // Only the refused basket itself is checked again while another issue of this visit stands.
     const isRetry = isAfterRefusal && previous.basketText === scan.basketText;
     const selected =
@@ -226,9 +245,10 @@ export class Queue extends EventTarget {
     }
     const unclearedSequence =
       previous?.state === "applied" ? previous.submission?.sequence : previous?.unclearedSequence;
-    const reversedSequence = previous?.state === "reversed" ? previous.submission?.sequence : undefined;
-    if (previous) store.delete(previous.key);
-    store.add({ ...scan, isAfterRefusal, unclearedSequence, reversedSequence });
+    // A refusal of goods that were given on paper stays until it is booked.
+    if (previous && !(isRefusal(previous) && previous.isGivenOnPaper)) store.delete(previous.key);
+    const answers = visitEntries.length > 0 ? acceptDisplayedIssues(visitEntries) : undefined;
+    store.add({ ...scan, request: { ...scan.request, ...answers }, answers, isAfterRefusal, unclearedSequence });
     return { id: scan.id, isNew: true };
   }
 

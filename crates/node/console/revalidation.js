@@ -1,14 +1,15 @@
 /** @file Keeps checking applied entries with the node, because another device may reverse or flag them. */
 
+import { isQuestion } from "./api.js";
+import { CardChecks } from "./card-checks.js";
 import { convertToChanges } from "./delivery.js";
 import { hasWaybill, isIssue } from "./entry.js";
 import { fetchIssuedLots } from "./issued-lots.js";
 import { startPolling } from "./polling.js";
 import { isFinal } from "./queue.js";
 
-/** @import { Services } from "./duplicates.js" */
 /** @import { LotState } from "./issued-lots.js" */
-/** @import { Flag, QueueEntry, Submission, Waybill } from "./types.js" */
+/** @import { Flag, QueueEntry, Services, Submission, Waybill } from "./types.js" */
 
 const POLL_INTERVAL_MS = 1000;
 /** The time for which one check supports a verdict. It bridges a short loss of the connection. */
@@ -42,7 +43,7 @@ export class Revalidation extends EventTarget {
   #isListed = new Map();
   /** @type {Map<string, {height: number, unixMs: number, isConclusive: boolean}>} Each entry's last check. */
   #checks = new Map();
-  /** @type {Map<string, {unixMs: number, expiredLot?: string | null, excessDate?: string | null}>} Each entry's last lookup. */
+  /** @type {Map<string, {unixMs: number, expiredLot?: string | null}>} Each entry's last lookup. */
   #lookups = new Map();
   /** What the last successful poll read. */
   #ledger = {
@@ -59,6 +60,7 @@ export class Revalidation extends EventTarget {
     this.#services = services;
     this.#api = api;
     this.#queue = queue;
+    this.cardChecks = new CardChecks(services, () => this.#dispatchChange());
     const wake = startPolling({
       task: async () => (await this.#checkEntries()) || wake(),
       intervalMs: POLL_INTERVAL_MS,
@@ -106,14 +108,6 @@ export class Revalidation extends EventTarget {
 
   /**
    * @param {QueueEntry} entry
-   * @returns {string | undefined} The depot's own date, if the issue applied only because other clocks moved the ledger's.
-   */
-  findExcessDate({ id }) {
-    return this.#lookups.get(id)?.excessDate ?? undefined;
-  }
-
-  /**
-   * @param {QueueEntry} entry
    * @returns {Waybill | undefined} The waybill that the entry created.
    */
   findWaybill({ submission }) {
@@ -151,11 +145,7 @@ export class Revalidation extends EventTarget {
   async #lookUpEntry({ id, submission }) {
     const stored = submission?.id ? await this.#api.findSubmission(submission.id, 0) : null;
     this.#isListed.set(id, stored?.status === "committed" && stored.sequence === submission?.sequence);
-    this.#lookups.set(id, {
-      unixMs: Date.now(),
-      expiredLot: stored?.expired_lot,
-      excessDate: stored?.exceeds_limit_on,
-    });
+    this.#lookups.set(id, { unixMs: Date.now(), expiredLot: stored?.expired_lot });
   }
 
   /**
@@ -168,7 +158,7 @@ export class Revalidation extends EventTarget {
     const getAgeMs = ({ id }) => Math.abs(Date.now() - (this.#lookups.get(id)?.unixMs ?? 0));
     return entries
       .filter((entry) => this.#isListed.get(entry.id) && isIssue(entry.request))
-      .filter((entry) => entry.submission?.movements?.some(({ lot }) => lot) || this.findExcessDate(entry))
+      .filter((entry) => entry.submission?.movements?.some(({ lot }) => lot))
       .filter((entry) => getAgeMs(entry) >= EXPIRY_LOOKUP_INTERVAL_MS && this.#queue.classifyVisit(entry) === "current")
       .sort((left, right) => getAgeMs(right) - getAgeMs(left));
   }
@@ -179,7 +169,11 @@ export class Revalidation extends EventTarget {
    */
   async #checkLostEntry({ id, request, submission }) {
     const reversal = { kind: "reverse", target_sequence: Number(submission?.sequence) };
-    const { rejection_code: code, reason } = await this.#api.predictOutcome(reversal);
+    const { rejection_code: code, reason } = await this.#api.predictOutcome(reversal).catch((error) => {
+      // The node asks only about an entry that it could still reverse.
+      if (!isQuestion(error)) throw error;
+      return { rejection_code: null, reason: null };
+    });
     if (code === "already_reversed")
       await this.#queue.updateEntry(id, () => ({ state: "reversed", reason: reason ?? "" }));
     return code !== "not_reversible" || !isIssue(request);

@@ -1,8 +1,9 @@
 /** @file The header, the navigation and the routing of a signed-in console. */
 
 import { Delivery } from "./delivery.js";
+import { openDateDialog } from "./dialogs/date.js";
 import { createAlert, createButton, createElement, createNote, updateText } from "./dom.js";
-import { getDepotName } from "./format.js";
+import { formatDate, getDepotName } from "./format.js";
 import { createCounterPage } from "./pages/counter.js";
 import { createEntriesPage } from "./pages/entries.js";
 import { createHouseholdsPage } from "./pages/households.js";
@@ -17,7 +18,7 @@ import { Queue } from "./queue.js";
 import { Revalidation } from "./revalidation.js";
 import { findCardField } from "./scanner.js";
 import { StatusFeed } from "./status-feed.js";
-import { describeDateConflict, describeState } from "./status-text.js";
+import { describeDateConflict, describeState, isOutage } from "./status-text.js";
 
 /** @import { Api } from "./api.js" */
 /** @import { Context, Role } from "./types.js" */
@@ -25,6 +26,7 @@ import { describeDateConflict, describeState } from "./status-text.js";
 /** @typedef {{title: string, role: Role, create: (context: Context) => HTMLElement}} Page */
 
 const CATALOG_INTERVAL_MS = 10_000;
+const PAPER_ADVICE = "If households cannot wait, serve them on a tally sheet.";
 /** @type {Role[]} Each role includes those before it. */
 const ROLES = ["auditor", "clerk", "supervisor"];
 /** @type {Page[]} */
@@ -72,8 +74,9 @@ export async function startShell(api, signOut, scanAlert) {
   // A node that is still catching up answers with the catalog on its disk.
   const [firstStatus, catalog] = await Promise.all([api.getStatus(), api.getStoredCatalog()]);
   const statusFeed = new StatusFeed(api, firstStatus);
-  const queue = await Queue.open(api, statusFeed);
-  const refreshCatalog = async () => Object.assign(catalog, { late_issues: null }, await api.read("catalog"));
+  const queue = await Queue.open(api, catalog, statusFeed);
+  const omittedFields = { late_issues: null, utc_offset: undefined };
+  const refreshCatalog = async () => Object.assign(catalog, omittedFields, await api.read("catalog"));
   startPolling({ task: refreshCatalog, intervalMs: CATALOG_INTERVAL_MS, reportError() {} });
 
   /** @param {Role} role */
@@ -87,13 +90,22 @@ export async function startShell(api, signOut, scanAlert) {
   }));
   const [stateAlert, dateAlert] = [createAlert(), createAlert()];
   const content = createElement("div");
+  const dateText = createElement("span");
+  const dateButton = hasRole("supervisor") && createButton("Set the date", () => openDateDialog(services));
+  const dateBar = createElement("p", { className: "hint date-bar" }, dateText, dateButton);
   let pageLifetime = new AbortController();
 
   function updateAlerts() {
     const { status, error } = statusFeed;
     const isExplained = status?.state === "ready" || location.hash === "#network";
-    updateText(stateAlert, isExplained ? "" : status ? describeState(catalog, status).advice : error);
-    updateText(dateAlert, status ? describeDateConflict(status, Date.now()) : "");
+    const advice = status ? describeState(catalog, status).advice : error;
+    const hasPaperFallback = isOutage(status) && hasRole("clerk") && catalog.late_issues;
+    updateText(stateAlert, isExplained ? "" : hasPaperFallback ? `${advice} ${PAPER_ADVICE}` : advice);
+    updateText(dateAlert, status ? describeDateConflict(catalog, status, Date.now()) : "");
+    updateText(dateText, `The ledger's date is ${formatDate(statusFeed.lastStatus.date)}.`);
+    // The button follows the alarm, and is otherwise at the foot of the page.
+    const predecessor = dateAlert.textContent ? dateAlert : content;
+    if (predecessor.nextSibling !== dateBar) predecessor.after(dateBar);
   }
 
   function displayPage() {

@@ -1,5 +1,6 @@
 /** @file The node's state in words for clerks. The node's own explanation is for technicians. */
 
+import { getMidnightUnixMs, getValleyDate } from "./dates.js";
 import { DAY_MS, formatDate, getDepotName } from "./format.js";
 
 /** @import { Catalog, Status } from "./types.js" */
@@ -55,12 +56,21 @@ export function describeState(catalog, { state, depots_to_call: depotsToCall }) 
 }
 
 /**
+ * @param {Status | null} status `null` if the node does not answer.
+ * @returns {boolean} Whether scans get no verdict, for a reason that may last.
+ */
+export function isOutage(status) {
+  return !status || !["ready", "electing"].includes(status.state);
+}
+
+/**
+ * @param {Catalog} catalog
  * @param {Status} status
  * @param {number} unixMs The device's time.
  * @returns {string} An alarm if the ledger's date is not the device's or the node's, or the empty string.
  */
-export function describeDateConflict({ date, stale, date_alarm: nodeAlarm }, unixMs) {
-  const offsetMs = unixMs - Date.parse(date);
+export function describeDateConflict(catalog, { date, stale, date_alarm: nodeAlarm }, unixMs) {
+  const offsetMs = unixMs - getMidnightUnixMs(catalog, date);
   if (stale || (offsetMs > -DATE_TOLERANCE_MS && offsetMs < DAY_MS + DATE_TOLERANCE_MS)) return nodeAlarm ?? "";
-  return `The ledger's date is ${formatDate(date)}, but this device's is ${formatDate(new Date(unixMs).toISOString())}. Rations and expiry follow the ledger's date. If the device is right, tell an officer.`;
+  return `The ledger's date is ${formatDate(date)}, but this device's is ${formatDate(getValleyDate(catalog, unixMs))}. Rations and expiry follow the ledger's date. If the device is wrong, correct its clock. If it is right and this lasts, tell a supervisor.`;
 }

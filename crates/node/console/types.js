@@ -24,6 +24,7 @@
 /**
  * @typedef {object} Catalog
  * @property {Item[]} items
+ * @property {string} [utc_offset]
  * @property {{code: string, kind: string, is_suspended: boolean}[]} recipients
  * @property {{name?: string | null}[]} [depots]
  * @property {{max_age_days: number, max_monthly_count: number, is_home_depot_only: boolean} | null} [late_issues]
@@ -45,6 +46,11 @@
  * @property {string} [reason_code]
  * @property {Quantity} [book_quantity]
  * @property {boolean} [ignore_later_counts]
+ * @property {string} [occurred_on]
+ * @property {boolean} [is_counted]
+ * @property {number[]} [counted_sequences]
+ * @property {number[]} [uncounted_sequences]
+ * @property {DistinctFrom} [distinct_from]
  * @property {number} [after_sequence]
  * @property {number} [target_sequence]
  * @property {Card} [new_card]
@@ -61,7 +67,16 @@
 
 /** @typedef {{kind: string, item: string, quantity: number, lot: string | null, is_reversal: boolean}} Movement */
 /** @typedef {{item: string, allowance: number | null, stock: number, available: number}} Remainder */
-/** @typedef {{reason: string | null, rejection_code: string | null, remainders?: Remainder[]}} Prediction */
+/** @typedef {{ids?: string[], sequences?: number[], includes_unlisted?: boolean}} DistinctFrom */
+
+/**
+ * @typedef {object} Prediction
+ * @property {string | null} reason
+ * @property {string | null} rejection_code
+ * @property {Remainder[]} [remainders]
+ * @property {string[]} [over_allowance]
+ * @property {Movement[]} movements
+ */
 
 /**
  * @typedef {object} Submission
@@ -74,12 +89,10 @@
  * @property {number} ticket
  * @property {string} submitted_by
  * @property {number} submitted_unix_ms
- * @property {number} [clock_step_s]
- * @property {boolean} [isSinceStart] Whether the node has run since it accepted the entry.
  * @property {string | null} [expired_lot]
- * @property {string | null} [exceeds_limit_on]
+ * @property {string[]} [over_allowance]
+ * @property {number[]} [equal_sequences]
  * @property {boolean} [is_provisional]
- * @property {string | null} [source]
  * @property {EntryRequest} entry
  * @property {string | null} [date]
  * @property {Movement[] | null} [movements]
@@ -193,7 +206,6 @@
  * @property {boolean} stale
  * @property {string} date
  * @property {string | null} [date_alarm]
- * @property {{last_height: number}[]} history_gaps
  * @property {string} software_version
  * @property {number} rule_version
  * @property {number} member_count
@@ -220,49 +232,9 @@
 /** @typedef {{number: string, unit: string}} Amount A decimal number as it was typed, and its unit. */
 /** @typedef {{lines: {item: string, amount: Amount}[], isPerPerson: boolean}} Basket */
 
-/**
- * @typedef {object} DuplicateCheck
- * @property {number} displayedHeight The user cannot have seen the effect of later blocks.
- * @property {string[]} acceptedKeys The similar entries in spite of which the user has submitted.
- */
-
-/**
- * @typedef {object} NewQueueEntry
- * @property {string} id
- * @property {string} author The name of the token that may submit the entry.
- * @property {number} createdUnixMs
- * @property {EntryRequest} request
- * @property {"queued" | "pending" | "applied" | "reversed" | "rejected" | "refused" | "unknown"} state The node has
- *   accepted a `pending` entry, but not a `queued` one. The ledger `rejected` an entry; the node `refused` a request.
- * @property {number | null} firstTriedHeight `null` until the first try.
- * @property {Submission} [submission] The node's latest reply.
- * @property {string} [reason]
- * @property {string | null} [warning] The rejection that the node predicted before the first try.
- * @property {Remainder[]} [remainders] What a refused issue could get instead.
- * @property {string | null} [ledgerDate] The ledger's date at the commit.
- * @property {boolean} [isScan] Whether an existing entry for the card takes precedence.
- * @property {boolean} [isPerPerson] Whether `request` must still be multiplied by the household's size.
- * @property {string} [basketText] The basket at the time of the scan, as JSON.
- * @property {string} [scanSuffix] The second part of a card that may be two inputs joined together.
- * @property {boolean} [isRescanned]
- * @property {number} [rescanCount] The number of scans since the result.
- * @property {boolean} [isAfterRefusal] Whether the entry replaced a refusal of the same card.
- * @property {number | null} [unclearedSequence] The issue of an earlier visit whose card this entry replaced.
- * @property {number | null} [reversedSequence] Likewise, if that issue was reversed. It counts while the node shows it as recent.
- * @property {string} [replacedId] The entry that is removed when this one is inserted.
- * @property {boolean} [needsCardCheck] Whether the node is asked for an earlier issue, as for a scan.
- * @property {number[]} [acceptedSequences] The earlier issues in spite of which the clerk has issued again.
- * @property {boolean} [isGapAccepted] Whether the clerk has issued again although a gap in the history may hide an issue.
- * @property {boolean} [isGapRefusal] Whether the entry was refused for that reason.
- * @property {string} [awaitedId] A pending issue to the same card. It counts as recent, however long it takes to commit.
- * @property {number} [openTryCount] The tries that the node has not refused.
- * @property {boolean} [isAdopted] Whether `submission` is an earlier issue, which the scan found at the node.
- * @property {DuplicateCheck} [duplicateCheck] A dialog's check, which runs again before each try.
- * @property {Submission[]} [duplicates] What that check found. The entry waits until the user accepts them.
- * @property {string} [prerequisiteId] The entry that must be applied before this one is sent.
- */
-
-/** @typedef {NewQueueEntry & {key: number}} QueueEntry `key` is the IndexedDB key, which increases with each insertion. */
+/** @typedef {import("./queue-types.js").NewQueueEntry} NewQueueEntry */
+/** @typedef {import("./queue-types.js").QueueEntry} QueueEntry */
+/** @typedef {Pick<Context, "api" | "queue" | "statusFeed">} Services */
 
 /**
  * @typedef {object} Context What a page receives.

@@ -1,6 +1,6 @@
 /** @file What the user must do about a queue entry. */
 
-import { describeDuplicates } from "./duplicates.js";
+import { describeExcess } from "./entry-text.js";
 import { isIssue } from "./entry.js";
 import { formatDate, formatSentence, formatTime } from "./format.js";
 
@@ -23,52 +23,113 @@ function createVerdict(signal, heading, detail) {
   return { signal, heading, detail: formatSentence(detail) };
 }
 
+/** @type {Record<string, string | undefined>} The statuses of a card that may not collect. */
+const BLOCKED_CARD_TEXTS = {
+  replaced: "This card has been replaced",
+  suspended: "This card is suspended",
+  unknown: "This card is no longer in the register",
+};
+
+/**
+ * @param {Context} context
+ * @param {QueueEntry} entry An applied entry that is no issue, and that the node has just confirmed.
+ * @returns {Verdict}
+ */
+function getRecordedVerdict({ catalog, revalidation }, entry) {
+  const entryText = `Entry ${entry.submission?.sequence}`;
+  const excess = describeExcess(catalog, entry.submission ?? {});
+  if (excess) return createVerdict("check", "Recorded, over the allowance", `${entryText}. ${excess}`);
+  const waybill = revalidation.findWaybill(entry);
+  const heading = waybill?.is_open ? `Send with waybill ${waybill.sender}-${waybill.waybill}` : "Recorded";
+  return createVerdict("go", heading, waybill?.is_open === false ? `${entryText}. Its waybill is closed.` : entryText);
+}
+
+/**
+ * @param {QueueEntry} entry A scan that has issued nothing.
+ * @returns {string}
+ */
+function describeEarlierIssues({ submission, earlierIssues }) {
+  const { sequence, submitted_by: author, date, entry } = submission ?? {};
+  const handoverDate = entry?.issued_on ?? date;
+  const otherSequences = earlierIssues?.sequences?.filter((other) => other !== sequence) ?? [];
+  return [
+    `Entry ${sequence} by ${author} has issued this already${handoverDate ? `, on ${formatDate(handoverDate)}` : ""}.`,
+    ...otherSequences.map((other) => `See also entry ${other}.`),
+    "Check that the goods were not collected.",
+  ].join(" ");
+}
+
+/**
+ * @param {Context} context
+ * @param {QueueEntry} entry An applied issue that the node has just confirmed.
+ * @returns {Verdict}
+ */
+function getIssuedVerdict({ queue, revalidation }, entry) {
+  const { submission, createdUnixMs, rescanCount = 0 } = entry;
+  const entryText = `Entry ${submission?.sequence}`;
+  const cardStatus = revalidation.cardChecks.getStatus(entry);
+  if (cardStatus === "unchecked") return createVerdict("wait", "Wait", "Checking the card.");
+  const lot = revalidation.findUnusableLot(entry);
+  const cause =
+    BLOCKED_CARD_TEXTS[cardStatus ?? ""] ||
+    (lot && `Lot ${lot.lot} is now ${lot.is_recalled ? "recalled" : "expired"}`) ||
+    (revalidation.getValidity(entry) === "flagged" && "Flagged as a wrong card");
+  if (cause) {
+    const advice = `If its goods have not left, a supervisor can reverse ${entryText.toLowerCase()}.`;
+    return createVerdict("stop", "Do not hand over", `${cause}. ${advice}`);
+  }
+  if (entry.isAdopted) return createVerdict("check", "Issued earlier", describeEarlierIssues(entry));
+  if (entry.isGivenOnPaper)
+    return createVerdict("check", "Already given", `${entryText} books what was given on paper. Give nothing more.`);
+  if (queue.classifyVisit(entry) !== "current" || rescanCount > 1) {
+    const detail = `${entryText} is for the scan of ${formatTime(createdUnixMs)}. Check that the goods were not collected already.`;
+    return createVerdict("check", "Issued earlier", detail);
+  }
+  const sentences = [
+    entryText,
+    entry.isRescanned && "Scanned again: give it once only",
+    entry.wasDelayed && "It waited through an outage: if the goods were given on paper, give nothing more",
+  ];
+  return createVerdict("go", "Hand over", sentences.filter(Boolean).join(". "));
+}
+
 /**
  * @param {Context} context
  * @param {QueueEntry} entry An applied entry.
  * @returns {Verdict}
  */
-function getAppliedVerdict({ queue, revalidation }, entry) {
-  const { request, submission, createdUnixMs, rescanCount = 0 } = entry;
-  const validity = revalidation.getValidity(entry);
-  const entryText = `Entry ${submission?.sequence}`;
+function getAppliedVerdict(context, entry) {
+  const validity = context.revalidation.getValidity(entry);
   if (validity === "reversing") return createVerdict("wait", "Wait", "A supervisor is reversing it.");
   if (validity === "unchecked") return createVerdict("wait", "Wait", "Checking with the depot's computer.");
   if (validity === "expired") {
-    const detail = `${entryText} was recorded, but this device cannot see now whether it still stands.`;
-    return createVerdict("check", isIssue(request) ? "Ask a supervisor" : "Not checked", detail);
+    const detail = `Entry ${entry.submission?.sequence} was recorded, but this device cannot see now whether it still stands.`;
+    return createVerdict("check", isIssue(entry.request) ? "Ask a supervisor" : "Not checked", detail);
   }
-  if (!isIssue(request)) {
-    const waybill = revalidation.findWaybill(entry);
-    const heading = waybill?.is_open ? `Send with waybill ${waybill.sender}-${waybill.waybill}` : "Recorded";
+  return isIssue(entry.request) ? getIssuedVerdict(context, entry) : getRecordedVerdict(context, entry);
+}
+
+/**
+ * @param {Context} context
+ * @param {QueueEntry} entry An entry without a result.
+ * @returns {Verdict}
+ */
+function getOpenVerdict({ api }, { state, author, warning, question, isAwaitingIssue, isGivenOnPaper }) {
+  const heading = isGivenOnPaper ? "Given on paper" : "Wait";
+  if (state === "pending") {
+    const detail = warning ? `Likely to be refused: ${warning}` : "The other depots have not confirmed it yet.";
+    return createVerdict("wait", heading, detail);
+  }
+  if (author !== api.session.name)
     return createVerdict(
-      "go",
+      "wait",
       heading,
-      waybill?.is_open === false ? `${entryText}. Its waybill is closed.` : entryText,
+      `Saved on this device by ${author}; the depot's computer has not accepted it.`,
     );
-  }
-  const lot = revalidation.findUnusableLot(entry);
-  const excessDate = revalidation.findExcessDate(entry);
-  const cause =
-    (excessDate && `It exceeds the household's limit on this depot's date, ${formatDate(excessDate)}`) ||
-    (lot && `Lot ${lot.lot} is now ${lot.is_recalled ? "recalled" : "expired"}`) ||
-    (validity === "flagged" && "Flagged as a wrong card");
-  if (cause) {
-    return createVerdict("stop", "Do not hand over", `${cause}. A supervisor can reverse ${entryText.toLowerCase()}.`);
-  }
-  if (entry.isAdopted) {
-    const detail = `${entryText} by ${submission?.submitted_by} has issued this already. Check that the goods were not collected.`;
-    return createVerdict("check", "Issued earlier", detail);
-  }
-  if (queue.classifyVisit(entry) !== "current" || rescanCount > 1) {
-    const detail = `${entryText} is for the scan of ${formatTime(createdUnixMs)}. Check that the goods were not collected already.`;
-    return createVerdict("check", "Issued earlier", detail);
-  }
-  return createVerdict(
-    "go",
-    "Hand over",
-    entry.isRescanned ? `${entryText}. Scanned again: give it once only.` : entryText,
-  );
+  if (!question) return createVerdict("wait", heading, "Saved on this device until the depot's computer accepts it.");
+  return isAwaitingIssue
+    ? createVerdict("wait", heading, "An earlier entry for this household has no result yet.")
+    : createVerdict("check", "Not sent", question.text);
 }
 
 /**
@@ -78,35 +139,30 @@ function getAppliedVerdict({ queue, revalidation }, entry) {
  * @returns {Verdict}
  */
 export function getVerdict(context, entry) {
-  const { state, request, author, reason = "", warning } = entry;
+  const { state, request, reason = "" } = entry;
   /** @type {(heading: string, detail: string) => Verdict} */
   const createRefusal = (heading, detail) =>
     createVerdict("stop", isIssue(request) ? "Do not hand over" : heading, detail);
-  if (entry.duplicates)
-    return createVerdict("check", "Not sent", describeDuplicates(context.catalog, entry.duplicates, request));
+  if (entry.needsFlag) return createRefusal("Flagged", "Wrong card. If the issue is recorded, this device flags it.");
   switch (state) {
     case "queued":
-      if (entry.question) return createVerdict("check", "Not sent", entry.question.text);
-      return author === context.api.session.name
-        ? createVerdict("wait", "Wait", "Saved on this device until the depot's computer accepts it.")
-        : createVerdict("wait", "Wait", `Saved on this device by ${author}; the depot's computer has not accepted it.`);
     case "pending":
-      return createVerdict(
-        "wait",
-        "Wait",
-        warning ? `Likely to be refused: ${warning}` : "The other depots have not confirmed it yet.",
-      );
+      return getOpenVerdict(context, entry);
     case "applied":
       return getAppliedVerdict(context, entry);
     case "reversed":
-      return createRefusal("Reversed", reason);
+      return createRefusal(request.kind === "flag" ? "Dismissed" : "Reversed", reason);
     case "rejected":
-    case "refused":
-      return createRefusal("Not recorded", reason);
-    case "unknown":
-      return createRefusal(
-        "Outcome unknown",
-        `It may have been recorded; ask a supervisor to check. ${formatSentence(reason || "the depot's computer lost its disk")}`,
-      );
+    case "refused": {
+      const advice = "a supervisor must book its row of the tally sheet.";
+      if (entry.isGivenOnPaper)
+        return createVerdict("stop", "Given, but not booked", `${reason} The goods have left, so ${advice}`);
+      return createRefusal("Not recorded", entry.wasDelayed ? `${reason} If it was given on paper, ${advice}` : reason);
+    }
+    case "unknown": {
+      const advice = context.hasRole("supervisor") ? "look for it under Entries" : "ask a supervisor to check";
+      const cause = formatSentence(reason || "the depot's computer lost its disk");
+      return createRefusal("Outcome unknown", `It may have been recorded; ${advice}. ${cause}`);
+    }
   }
 }

@@ -15,7 +15,7 @@ use crate::driver::Driver;
 use crate::error::FailureSender;
 use crate::host_clock::WallClock;
 use crate::metrics::Metrics;
-use crate::storage::{Checkpoints, Reader, StorageError};
+use crate::storage::{Checkpoints, Reader, RunningClock, StorageError};
 use crate::write_queue::WriteQueue;
 
 const BOOT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,6 +37,7 @@ pub(crate) struct Shared {
     /// Only the HTTP thread locks it.
     pub replica: Mutex<Replica>,
     pub wall_clock: WallClock,
+    pub running_clock: RunningClock,
     pub clock_steps: Mutex<ClockSteps>,
     /// One for each running request for notes.
     pub notes_permits: Semaphore,

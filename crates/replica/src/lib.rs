@@ -16,11 +16,11 @@ mod replica;
 mod store;
 mod view;
 
-pub use admission::{Admitted, Attempt, Draft, Series};
+pub use admission::{Admitted, Attempt, Draft, Finding, RepetitionDraft, Series};
 pub use batch::{ChainStep, DownloadUpdate, WriteBatch};
 pub use batching_core::{Action, BatchingCore};
 pub use calendar::{Calendar, DateAnswer, DateRefusal, DateSource, HostClock, Review};
-pub use records::{Gap, Position, RequestHash, Submission, SubmissionState};
+pub use records::{Candidate, Gap, Position, RequestHash, RunningTime, Submission, SubmissionContext, SubmissionState};
 pub use refusal::{AdmissionError, Refusal};
 pub use replica::{BootState, REVIEW_INTERVAL_US, Replica};
 pub use store::{Store, Transaction};

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_ledger::EncodedEntry;
 
-use crate::records::{RequestHash, Submission, SubmissionState};
+use crate::records::{RequestHash, Submission, SubmissionContext, SubmissionState};
 use crate::refusal::Refusal;
 use crate::store::Store;
 use crate::view::View;
@@ -18,6 +18,8 @@ pub(crate) struct NewSubmission {
     pub request_hash: Option<RequestHash>,
     /// The client's note on where the entry came from.
     pub source: Option<String>,
+    /// What later entries are compared with.
+    pub context: SubmissionContext,
     /// The entry.
     pub entry: EncodedEntry,
     /// The name of the token's holder.
@@ -62,17 +64,24 @@ impl SubmissionQueue {
 
     /// Returns the entries that will execute after the blocks in `store`, in their order.
     pub fn list_queued_entries<S: Store>(&self, store: &S) -> Result<Vec<EncodedEntry>, S::Error> {
-        let stored_entries = store.get_pending_submissions()?.into_iter().map(|submission| submission.entry);
-        Ok(stored_entries.chain(self.list_unsynced_entries(store)?).collect())
+        Ok(self.list_queued_submissions(store)?.into_iter().map(|submission| submission.entry).collect())
+    }
+
+    /// Returns the submissions of those entries.
+    pub fn list_queued_submissions<S: Store>(&self, store: &S) -> Result<Vec<Submission>, S::Error> {
+        Ok(store.get_pending_submissions()?.into_iter().chain(self.iter_unsynced(store)?.cloned()).collect())
     }
 
     /// Returns the queued entries that `store` does not show yet.
     pub fn list_unsynced_entries<S: Store>(&self, store: &S) -> Result<Vec<EncodedEntry>, S::Error> {
+        Ok(self.iter_unsynced(store)?.map(|submission| submission.entry.clone()).collect())
+    }
+
+    fn iter_unsynced<S: Store>(&self, store: &S) -> Result<impl Iterator<Item = &Submission>, S::Error> {
         let last_ticket = store.get_last_ticket()?;
-        let unsynced = (self.unsynced.iter()).filter(|submission| {
+        Ok((self.unsynced.iter()).filter(move |submission| {
             submission.ticket > last_ticket && matches!(submission.state, SubmissionState::Pending)
-        });
-        Ok(unsynced.map(|submission| submission.entry.clone()).collect())
+        }))
     }
 
     /// Returns whether an entry that the node generated is pending.
@@ -89,11 +98,12 @@ impl SubmissionQueue {
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
     ) -> Result<Ticket, Refusal> {
         check_view(view)?;
-        let NewSubmission { id, request_hash, source, entry, submitted_by, submitted_unix_ms, is_unknown } =
+        let NewSubmission { id, request_hash, source, context, entry, submitted_by, submitted_unix_ms, is_unknown } =
             new_submission;
         let state = if is_unknown { SubmissionState::Unknown } else { SubmissionState::Pending };
         let ticket = self.unsynced.back().map_or(0, |submission| submission.ticket).max(view.last_ticket) + 1;
-        let submission = Submission { ticket, id, request_hash, source, entry, submitted_by, submitted_unix_ms, state };
+        let submission =
+            Submission { ticket, id, request_hash, source, context, entry, submitted_by, submitted_unix_ms, state };
         submit(submission.clone())?;
         if submission.source.is_some() {
             self.last_source_ticket = ticket;

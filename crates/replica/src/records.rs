@@ -3,13 +3,13 @@
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Installation, Ticket};
 use slotledger_crypto::Digest;
-use slotledger_ledger::{Date, EncodedEntry, Outcome};
+use slotledger_ledger::{CardNumber, Date, EncodedEntry, EntryRequest, Ledger, Outcome};
 
 /// Identifies a request as its client wrote it.
 pub type RequestHash = [u8; 16];
 
 /// An entry that this node accepted, and what became of it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Submission {
     /// Its number in order of acceptance, from 1.
     #[serde(skip)]
@@ -23,6 +23,9 @@ pub struct Submission {
     /// The client's note on where the entry came from. Only a submission with a `request_hash` has one.
     #[serde(skip)]
     pub source: Option<String>,
+    /// What later entries are compared with. Only a submission with a `request_hash` has it stored.
+    #[serde(skip)]
+    pub context: SubmissionContext,
     /// The entry.
     pub entry: EncodedEntry,
     /// The name of the token's holder.
@@ -41,8 +44,47 @@ impl Submission {
     }
 }
 
+/// The facts by which a repetition of a submission is recognized. Database format versions below 6 lack them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SubmissionContext {
+    /// The household of the entry's card, as [`Ledger::find_household_number`]
+    /// named it at the acceptance.
+    pub household: Option<CardNumber>,
+    /// The device's time when a person made the entry, if the client sent it.
+    pub created_unix_ms: Option<u64>,
+    /// The node's [`RunningTime`] when it stored the outcome.
+    pub commit_running_time_ms: Option<u64>,
+}
+
+impl SubmissionContext {
+    /// Returns the context of `request`, which a node at `ledger` accepts.
+    pub fn new(ledger: &Ledger, request: &EntryRequest, created_unix_ms: Option<u64>) -> Self {
+        let household = request.household.and_then(|card| ledger.find_household_number(card, request.issued_on));
+        Self { household, created_unix_ms, commit_running_time_ms: None }
+    }
+}
+
+/// The total time for which nodes have run on one database. Setting a clock does not change it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunningTime {
+    /// Its value when this process started, which exceeds that of every earlier commit.
+    pub start_ms: u64,
+    /// Its present value.
+    pub now_ms: u64,
+}
+
+/// A submission that may be an earlier record of an event.
+pub struct Candidate {
+    /// The submission. It has no id if the node has lost that.
+    pub submission: Submission,
+    /// The ledger's date at its commit, if it has committed and the date is stored.
+    pub date: Option<Date>,
+    /// Whether an entry has undone it.
+    pub is_reversed: bool,
+}
+
 /// The progress of a submission.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SubmissionState {
     /// It is on this disk and not committed.
     Pending,
@@ -53,7 +95,7 @@ pub enum SubmissionState {
 }
 
 /// The location of a committed entry.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Position {
     /// The block's height.
     pub height: u64,

@@ -6,6 +6,7 @@ use slotledger_http_api::Role;
 use slotledger_ledger::{EntryKind, MAX_ENTRY_BYTES, Question, RequestError};
 
 use crate::calendar::DateRefusal;
+use crate::records::Submission;
 use crate::view::StaleReason;
 
 /// Why a request was not recorded.
@@ -67,6 +68,9 @@ pub enum Refusal {
     /// It needs a fact that only a person knows.
     #[error(transparent)]
     Question(#[from] Question),
+    /// It may record an event a second time. The submission is the latest one that the question names.
+    #[error("{0}")]
+    Repetition(Question, Option<Box<Submission>>),
 }
 
 /// Why the admission of a request ended without a result.

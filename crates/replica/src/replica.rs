@@ -126,6 +126,7 @@ impl Replica {
                 id: None,
                 request_hash: None,
                 source: None,
+                context: Default::default(),
                 entry,
                 submitted_by: String::new(),
                 submitted_unix_ms,

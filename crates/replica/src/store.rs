@@ -3,9 +3,11 @@
 use std::ops::ControlFlow;
 
 use slotledger_core_api::{Commit, Ticket};
-use slotledger_ledger::{Card, Committee, CommitteeChange, EncodedEntry, ItemHistory, ItemIndex, Ledger, PastEntry};
+use slotledger_ledger::{
+    Card, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory, ItemIndex, Ledger, PastEntry,
+};
 
-use crate::records::{Gap, Submission, SubmissionState};
+use crate::records::{Candidate, Gap, Submission, SubmissionState};
 
 /// Reads what is durable.
 pub trait Store {
@@ -36,6 +38,16 @@ pub trait Store {
         card: Option<Card>,
         item: Option<ItemIndex>,
     ) -> Result<Option<Ticket>, Self::Error>;
+    /// Visits the clients' submissions for the household of `card`, or else those with goods and no card, newest first and
+    /// until `visit` breaks. It then does the same with the unmatched entries.
+    fn visit_candidates(
+        &self,
+        ledger: &Ledger,
+        card: Option<Card>,
+        visit: &mut dyn FnMut(Candidate) -> ControlFlow<()>,
+    ) -> Result<(), Self::Error>;
+    /// Returns the last date on which entries of this depot may have committed in a gap. `ledger` is the stored state.
+    fn find_gap_end_date(&self, ledger: &Ledger) -> Result<Option<Date>, Self::Error>;
     /// Returns whether an item name, a unit or a pack may have had another meaning at a lower height.
     fn may_have_changed_spellings(&self) -> Result<bool, Self::Error>;
     /// Adds the block after those of `history` to it. That block must be stored.

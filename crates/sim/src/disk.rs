@@ -8,10 +8,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use slotledger_core_api::{BlockStore, Checkpoint, Commit, RETAINED_CHECKPOINT_COUNT, Ticket};
 use slotledger_ledger::{
-    Card, CertifiedBlock, CommitProof, Committee, CommitteeChange, EncodedEntry, ItemHistory, ItemIndex, Ledger,
+    Card, CertifiedBlock, CommitProof, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory, ItemIndex, Ledger,
     PastEntry,
 };
-use slotledger_replica::{Gap, Store, Submission, SubmissionState, Transaction, WriteBatch};
+use slotledger_replica::{Candidate, Gap, Store, Submission, SubmissionState, Transaction, WriteBatch};
 
 /// The synced blocks and checkpoints.
 #[derive(Clone, Default)]
@@ -143,6 +143,19 @@ impl Store for Disk {
         _: Option<ItemIndex>,
     ) -> Result<Option<Ticket>, Infallible> {
         unreachable!("simulated clients send no checked_id")
+    }
+
+    fn visit_candidates(
+        &self,
+        _: &Ledger,
+        _: Option<Card>,
+        _: &mut dyn FnMut(Candidate) -> ControlFlow<()>,
+    ) -> Result<(), Infallible> {
+        unreachable!("simulated clients send no repetition_check")
+    }
+
+    fn find_gap_end_date(&self, ledger: &Ledger) -> Result<Option<Date>, Infallible> {
+        Ok(self.gaps.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.date.unwrap_or(ledger.date())))
     }
 
     /// Simulated clients send codes and base units, whose meaning never changes.

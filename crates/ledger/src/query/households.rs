@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use crate::{
-    Card, CardNumber, Collection, Date, Ledger,
+    Card, CardNumber, Collection, Date, ItemIndex, Ledger,
     state::{CardRecord, Household},
 };
 
@@ -91,6 +91,34 @@ impl Ledger {
         let executor = self.create_executor();
         let ids = executor.find_card_id(card).map_or_else(Vec::new, |id| executor.list_replaced_cards(id));
         ids.into_iter().map(|id| executor.get_card(id)).collect()
+    }
+
+    /// Returns the number of the first card of the household that holds `card`, or that held it on `date`. A replacement
+    /// and its undoing leave it the same. It is `None` for a printed card that was never registered.
+    pub fn find_household_number(&self, card: Card, date: Option<Date>) -> Option<CardNumber> {
+        let executor = self.create_executor();
+        let id = executor.find_card_id(card)?;
+        let id = date.map_or(id, |date| executor.find_holder_on(id, date));
+        Some(executor.find_former_holder(id).map_or(id, |(id, household)| household.first_card.unwrap_or(id)))
+    }
+
+    /// Returns the cards of the household with `number`, oldest first. Those that were withdrawn are missing.
+    pub fn list_household_cards(&self, number: CardNumber) -> Vec<Card> {
+        let executor = self.create_executor();
+        let ids = [number].into_iter().chain(executor.iter_replacements(number).map(|(id, ..)| id));
+        ids.map(|id| executor.get_card(id)).collect()
+    }
+
+    /// Returns the item, depot and date of each collection that the state keeps for the household of `card`.
+    pub fn list_collections(&self, card: Card) -> Vec<(ItemIndex, Collection)> {
+        let executor = self.create_executor();
+        let holder = executor.find_card_id(card).and_then(|id| executor.find_former_holder(id));
+        let usages = holder.into_iter().flat_map(|(_, household)| household.usages).filter(|usage| usage.quantity > 0);
+        usages
+            .map(|usage| {
+                (usage.item, Collection { date: self.state.settings.correct_date(&usage), ..usage.collection })
+            })
+            .collect()
     }
 
     /// Returns the status and the allowances of `card`.

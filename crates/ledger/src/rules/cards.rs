@@ -98,7 +98,7 @@ impl Executor<'_> {
     }
 
     /// Returns the present card of the household that held `card` on `date`.
-    pub(super) fn find_holder_on(&self, card: CardNumber, date: Date) -> CardNumber {
+    pub fn find_holder_on(&self, card: CardNumber, date: Date) -> CardNumber {
         if !self.has_version_3_rules() {
             return self.find_current_card(card);
         }
@@ -150,7 +150,7 @@ impl Executor<'_> {
     }
 
     /// Returns the household that held `card` at the time of an earlier entry, with its present card.
-    pub(super) fn find_former_holder(&self, mut card: CardNumber) -> Option<(CardNumber, Household)> {
+    pub fn find_former_holder(&self, mut card: CardNumber) -> Option<(CardNumber, Household)> {
         // Every link was written when its target held a household, so the latest link of a cycle could not exist.
         loop {
             match self.transaction.get(card)? {
@@ -163,10 +163,7 @@ impl Executor<'_> {
     }
 
     /// Iterates over the cards that replaced `card` one after another, each with the depot and date.
-    pub(super) fn iter_replacements(
-        &self,
-        mut card: CardNumber,
-    ) -> impl Iterator<Item = (CardNumber, NodeIndex, Date)> {
+    pub fn iter_replacements(&self, mut card: CardNumber) -> impl Iterator<Item = (CardNumber, NodeIndex, Date)> {
         std::iter::from_fn(move || {
             let CardRecord::Replaced { new_card, depot, date } = self.transaction.get(card)? else { return None };
             card = new_card;

@@ -15,7 +15,7 @@ pub(super) const JUMP_SETTLING_DAYS: u16 = 45;
 
 impl Settings {
     /// Returns the date of a collection after the corrections that followed it.
-    pub(super) fn correct_date(&self, usage: &Usage) -> Date {
+    pub fn correct_date(&self, usage: &Usage) -> Date {
         self.correct_recorded_date(usage.collection.date, usage.epoch)
     }
 

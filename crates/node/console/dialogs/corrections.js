@@ -3,7 +3,7 @@
 import { createField, createHint } from "../dom.js";
 import { describeGoods, describeSubject } from "../entry-text.js";
 import { normalizeCard } from "../entry.js";
-import { createIgnoreCountsInput, createReasonSelect } from "../forms.js";
+import { createReasonSelect } from "../forms.js";
 import { createScannableInput } from "../scanner.js";
 import { openEntryDialog } from "./entry-dialog.js";
 
@@ -25,13 +25,11 @@ function describeSubmission(catalog, submission) {
 export function openReverseDialog(context, submission) {
   const reason = createReasonSelect(["entry_error", "other"]);
   const hint = createHint(`${describeSubmission(context.catalog, submission)}. A reversal cannot be undone.`);
-  const ignoreCounts = createIgnoreCountsInput();
-  const children = [hint, createField("Reason", reason), ignoreCounts.element];
+  const children = [hint, createField("Reason", reason)];
   openEntryDialog(context, `Reverse entry ${submission.sequence}`, children, () => ({
     kind: "reverse",
     target_sequence: submission.sequence ?? undefined,
     reason_code: reason.value,
-    ignore_later_counts: ignoreCounts.getValue(),
   }));
 }
 

@@ -2,65 +2,80 @@
 
 import { INVALID_REQUEST_STATUSES, hasStatus, isQuestion } from "../api.js";
 import { createElement } from "../dom.js";
-import {
-  describeDuplicates,
-  fetchCandidates,
-  getSubmissionKey,
-  listLocalCandidates,
-  selectDuplicates,
-} from "../duplicates.js";
-import { isIssue } from "../entry.js";
+import { describeExcess } from "../entry-text.js";
+import { awaitsIssue, isIssue } from "../entry.js";
 import { formatSentence } from "../format.js";
 import { openDialog } from "../forms.js";
 import { askQuestion } from "../question.js";
 
 /** @import { Child } from "../dom.js" */
-/** @import { Context, DuplicateCheck, EntryRequest, NewQueueEntry, Prediction, Submission } from "../types.js" */
+/** @import { Catalog, Context, EntryRequest, NewQueueEntry, Prediction } from "../types.js" */
+
+/**
+ * @typedef {object} Check What the user knows when a form opens.
+ * @property {number} displayedHeight The user cannot have seen the effect of later blocks.
+ * @property {string[]} ownCountIds The counts that this device has entered, which other entries may follow at once.
+ */
 
 /**
  * @typedef {object} CheckedRequest
  * @property {EntryRequest} request It includes `answers`.
  * @property {Record<string, any>} answers
- * @property {Prediction | null} prediction `null` without a node. The queue then asks the questions.
+ * @property {Prediction | null} prediction `null` if the node cannot decide yet. The queue then asks the questions.
  * @property {Partial<NewQueueEntry>} fields The second argument of `queue.addEntry`.
  */
 
 /**
  * @param {Context} context
- * @returns {DuplicateCheck} What the user knows when a form opens.
+ * @returns {Check}
  */
-export function createCheck(context) {
-  // The user knows the counts that this device has entered, so other entries may follow them at once.
-  const acceptedKeys = context.queue.entries.filter(({ request }) => request.kind === "count").map(({ id }) => id);
-  return { displayedHeight: context.displayedHeight ?? context.api.getKnownHeight(), acceptedKeys };
+export function createCheck({ api, queue, displayedHeight = api.getKnownHeight() }) {
+  const ownCounts = queue.entries.filter(
+    ({ request, submission }) => request.kind === "count" && (submission?.height ?? Infinity) > displayedHeight,
+  );
+  return { displayedHeight, ownCountIds: ownCounts.map(({ id }) => id) };
 }
 
 /**
  * Predicts the outcome of `request`, and asks the user each of the node's questions. Throws if `request` is invalid.
  * @param {Context} context
  * @param {EntryRequest} request
- * @param {DuplicateCheck} [check]
+ * @param {Check} [check]
  * @param {() => boolean} [isOpen] No question is asked once it returns false.
  * @returns {Promise<CheckedRequest | null>} `null` if the user has cancelled.
  */
 export async function checkRequest(context, request, check = createCheck(context), isOpen = () => true) {
+  const duplicateCheck = { displayedHeight: check.displayedHeight };
+  const ownCounts = request.kind !== "count" && { distinct_from: { ids: check.ownCountIds } };
   const answers = {};
   let prediction = null;
   for (;;) {
+    const answeredRequest = { ...ownCounts, ...request, ...answers };
     try {
-      prediction = await context.api.predictOutcome({ ...request, ...answers });
+      prediction = await context.api.predictOutcome(answeredRequest, { createdUnixMs: Date.now(), duplicateCheck });
     } catch (error) {
-      if (isQuestion(error)) {
+      if (!isQuestion(error)) {
+        if (hasStatus(error, ...INVALID_REQUEST_STATUSES)) throw error;
+      } else if (!awaitsIssue(request, error.repeatedEntry)) {
         const fields = isOpen() && (await askQuestion(error.question));
         if (!fields) return null;
         Object.assign(answers, fields);
         continue;
       }
-      if (hasStatus(error, ...INVALID_REQUEST_STATUSES)) throw error;
     }
-    const fields = { duplicateCheck: check, answers };
-    return isOpen() ? { request: { ...request, ...answers }, answers, prediction, fields } : null;
+    return isOpen() ? { request: answeredRequest, answers, prediction, fields: { duplicateCheck, answers } } : null;
   }
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {Prediction | null} prediction
+ * @returns {string} Why the user should look at the entry again, or the empty string.
+ */
+function describeWarning(catalog, prediction) {
+  if (prediction?.reason) return `This will be refused. ${formatSentence(prediction.reason)}`;
+  const excess = prediction && describeExcess(catalog, prediction);
+  return excess ? `${excess}. Check the card and the quantities. If the goods were given, book them.` : "";
 }
 
 /**
@@ -72,49 +87,35 @@ export async function checkRequest(context, request, check = createCheck(context
  * @param {(ids: string[], answers: Record<string, any>) => void} [handleSuccess]
  */
 export function openEntryDialog(context, title, children, createRequests, handleSuccess) {
-  const { displayedHeight, acceptedKeys: ownCountIds } = createCheck(context);
+  const check = createCheck(context);
   const overrideInput = createElement("input", { type: "checkbox" });
   const override = createElement("label", { className: "checkbox", hidden: true }, overrideInput, "Submit it anyway");
   let displayedWarning = "";
-  let reportSuccess = () => {};
+  /** @type {Record<string, any>} */
+  let answers = {};
+  /** @type {string[]} */
+  const ids = [];
 
   /** @param {() => boolean} isOpen */
   async function submit(isOpen) {
-    const [firstRequest, ...dependentRequests] = [await createRequests()].flat();
-    if (!firstRequest) throw new Error("Enter a quantity.");
-    const check = { displayedHeight, acceptedKeys: firstRequest.kind === "count" ? [] : ownCountIds };
-    const checked = await checkRequest(context, firstRequest, check, isOpen);
+    const [request, ...dependentRequests] = [await createRequests()].flat();
+    if (!request) throw new Error("Enter a quantity.");
+    // An edit hides the override, so the earlier answers are those of this request.
+    const isOverridden = !override.hidden && overrideInput.checked;
+    if (!isOverridden) answers = {};
+    const checked = await checkRequest(context, { ...request, ...answers }, check, isOpen);
     if (!checked) throw new Error("Nothing was recorded.");
-    const { request, answers, prediction } = checked;
-    const rejection = prediction?.reason;
-    const { candidates } = await fetchCandidates(context, request, check, Date.now()).catch(() => ({
-      candidates: /** @type {Submission[]} */ ([]),
-    }));
-    if (!isOpen()) return;
-    const localCandidates = listLocalCandidates(context).filter(
-      ({ id }) => !candidates.some((other) => other.id === id),
-    );
-    const duplicates = selectDuplicates(context, [...localCandidates, ...candidates], request, check, Date.now());
-    const warning = [
-      duplicates.length > 0 && describeDuplicates(context.catalog, duplicates, request),
-      rejection && `This will be refused. ${formatSentence(rejection)}`,
-    ]
-      .filter(Boolean)
-      .join(" ");
-    if (warning && (override.hidden || !overrideInput.checked || warning !== displayedWarning)) {
+    Object.assign(answers, checked.answers);
+    const warning = describeWarning(context.catalog, checked.prediction);
+    if (warning && (!isOverridden || warning !== displayedWarning)) {
       displayedWarning = warning;
       overrideInput.checked = override.hidden = false;
       throw new Error(warning);
     }
-    const duplicateCheck = {
-      displayedHeight,
-      acceptedKeys: [...check.acceptedKeys, ...duplicates.map(getSubmissionKey)],
-    };
-    const { id } = await context.queue.addEntry(request, { duplicateCheck, answers });
-    const ids = [id];
+    const { id } = await context.queue.addEntry(checked.request, { ...checked.fields, answers });
+    ids.push(id);
     for (const dependentRequest of dependentRequests)
       ids.push((await context.queue.addEntry(dependentRequest, { prerequisiteId: id })).id);
-    reportSuccess = () => handleSuccess?.(ids, answers);
     if (isIssue(request)) location.hash = "#counter";
     scrollTo(0, 0);
   }
@@ -125,6 +126,6 @@ export function openEntryDialog(context, title, children, createRequests, handle
     confirmation: override,
     submitLabel: "Submit",
     submit,
-    handleSuccess: () => reportSuccess(),
+    handleSuccess: () => handleSuccess?.(ids, answers),
   });
 }

@@ -2,12 +2,14 @@
 
 import { getBasketKey, getBasketLines, loadBasket, openBasketDialog } from "../basket.js";
 import { openFlagDialog } from "../dialogs/corrections.js";
+import { openPaperIssueDialog } from "../dialogs/tally-row.js";
 import { createAlert, createButton, createElement, createHint, createPanel, updateText } from "../dom.js";
 import { createIssueRequest, isIssue, normalizeCard } from "../entry.js";
 import { formatDecimal, getItemName } from "../format.js";
 import { describeError } from "../polling.js";
-import { createQueueView, runCardAction, sortForDisplay } from "../queue-view.js";
-import { isFinal } from "../queue.js";
+import { askQuestion } from "../question.js";
+import { createQueueView, listRemainingLines, runCardAction, sortForDisplay } from "../queue-view.js";
+import { acceptDisplayedIssues, isFinal, isRemovable } from "../queue.js";
 import { createScanForm } from "../scanner.js";
 import { getVerdict } from "../verdict.js";
 
@@ -34,7 +36,40 @@ function queueBasket(context, card, fields) {
     const reason = `${describeError(error)} Change the basket and scan again.`;
     return context.queue.addEntry(createIssueRequest({ household: card }, []), { state: "refused", reason, ...fields });
   }
-  return context.queue.addEntry(createIssueRequest({ household: card }, lines), basketFields);
+  return context.queue.addEntry({ ...createIssueRequest({ household: card }, lines), ...fields.answers }, basketFields);
+}
+
+/**
+ * Flags the issue of the entry with `id` only if the scan of the wrong card has made it.
+ * @param {Context} context
+ * @param {string} id
+ */
+async function reportWrongCard(context, id) {
+  const { queue } = context;
+  const findEntry = () => queue.entries.find((entry) => entry.id === id);
+  const { request, isAdopted, isRescanned } = findEntry() ?? {};
+  if (isAdopted) return queue.removeEntry(id);
+  if (isRescanned) {
+    const answer = await askQuestion({
+      code: "wrong_scan",
+      text: `Card ${request?.household} was entered more than once. Which time was it the wrong card?`,
+      answers: [
+        { label: "Only the last time, which issued nothing", fields: { isIssueWrong: false } },
+        { label: "The first time, which issued the goods", fields: { isIssueWrong: true } },
+      ],
+    });
+    if (!answer) return;
+    if (!answer.isIssueWrong) {
+      await queue.updateEntry(id, ({ rescanCount = 0 }) => ({
+        isRescanned: false,
+        rescanCount: Math.max(0, rescanCount - 1),
+      }));
+      return;
+    }
+  }
+  const { state, submission } = findEntry() ?? {};
+  if (state === "applied" && submission) openFlagDialog(context, submission);
+  else await queue.updateEntry(id, () => ({ needsFlag: true }));
 }
 
 /**
@@ -97,7 +132,7 @@ export function createCounterPage(context) {
    * @returns {Action[]}
    */
   function listActions(entry) {
-    const { id: replacedId, request, submission, scanSuffix } = entry;
+    const { id: replacedId, request, state, scanSuffix } = entry;
     const card = request.household;
     if (card === undefined || !isIssue(request)) return [];
     if (scanSuffix) {
@@ -110,11 +145,25 @@ export function createCounterPage(context) {
     const isNewBasket = entry.basketText !== JSON.stringify(loadBasket(context));
     /** @type {Action[]} */
     const actions = [];
-    if (entry.isRescanned && verdict.signal !== "wait" && (verdict.signal !== "go" || isNewBasket)) {
+    if (entry.needsFlag) return [];
+    const isOffered = listRemainingLines(entry).length > 0 && !isNewBasket;
+    if (
+      entry.isRescanned &&
+      isFinal(entry) &&
+      !isOffered &&
+      verdict.signal !== "wait" &&
+      (verdict.signal !== "go" || isNewBasket)
+    ) {
       actions.push([isNewBasket ? "Issue the new basket" : "Issue again", () => issueAgain(card, replacedId)]);
     }
-    if (submission && ["go", "check"].includes(verdict.signal)) {
-      actions.push(["Wrong card", () => openFlagDialog(context, submission)]);
+    if (isFinal(entry) ? ["go", "check"].includes(verdict.signal) : !isRemovable(entry)) {
+      actions.push(["Wrong card", () => reportWrongCard(context, replacedId)]);
+    }
+    if (context.catalog.late_issues && entry.wasDelayed && !entry.isGivenOnPaper && !entry.isAdopted) {
+      actions.push(["Given on paper", () => queue.updateEntry(replacedId, () => ({ isGivenOnPaper: true }))]);
+    }
+    if (entry.isGivenOnPaper && ["rejected", "refused"].includes(state) && context.hasRole("supervisor")) {
+      actions.push(["Book it", () => openPaperIssueDialog(context, entry)]);
     }
     return actions;
   }
@@ -128,10 +177,8 @@ export function createCounterPage(context) {
       isRescanned ? { isRescanned: false } : null,
     );
     if (!previous) return;
-    // The clerk overrides only what the card has displayed.
-    const acceptedSequences = [...(previous.acceptedSequences ?? []), previous.submission?.sequence ?? []].flat();
-    const isGapAccepted = previous.isGapAccepted || previous.isGapRefusal;
-    await issueBasket(card, { needsCardCheck: true, acceptedSequences, isGapAccepted });
+    const cardEntries = queue.entries.filter(({ request }) => isIssue(request) && request.household === card);
+    await issueBasket(card, { answers: acceptDisplayedIssues(cardEntries) });
   }
 
   function updateSummary() {

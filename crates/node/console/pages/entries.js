@@ -10,22 +10,40 @@ import {
   createPanel,
   createSelect,
   createTable,
+  updateText,
 } from "../dom.js";
-import { describeDetails, describeGoods, describeResult, describeSubject } from "../entry-text.js";
+import { fetchEntryPage } from "../entry-search.js";
+import { describeDetails, describeExcess, describeGoods, describeResult, describeSubject } from "../entry-text.js";
 import { getSubmissionState, isIssue } from "../entry.js";
-import { formatDate, formatTime, getItemName } from "../format.js";
-import { createLedgerPage } from "../ledger-page.js";
+import { formatDate, formatIdentifier, formatTime, getItemName } from "../format.js";
+import { InputError, createLedgerPage } from "../ledger-page.js";
 import { createScannableInput } from "../scanner.js";
 
 /** @import { Column } from "../dom.js" */
+/** @import { Search } from "../entry-search.js" */
 /** @import { Catalog, Context, Flag, Submission } from "../types.js" */
 
-const PAGE_SIZE = 50;
+const KINDS = [
+  "issue",
+  "late_issue",
+  "receive",
+  "transfer",
+  "confirm",
+  "return",
+  "write_off",
+  "count",
+  "correct_expiry",
+  "reverse",
+  "flag",
+  "replace_card",
+];
 const IRREVERSIBLE_KINDS = ["reverse", "admin"];
 const STATE_BADGES = /** @type {const} */ ({
   pending: ["wait", "Waiting"],
   applied: ["go", "Recorded"],
+  excessive: ["wait", "Recorded, over the allowance"],
   reversed: ["stop", "Reversed"],
+  dismissed: ["neutral", "Dismissed"],
   rejected: ["stop", "Refused"],
   unknown: ["stop", "Unknown"],
 });
@@ -41,23 +59,38 @@ function createSearchForm(catalog, handleChange) {
     ...catalog.items.map(({ code }) => /** @type {[string, string]} */ ([code, getItemName(catalog, code)])),
   ]);
   const sequence = createElement("input", { type: "search", inputMode: "numeric", autocomplete: "off" });
-  const fields = [createField("Card", card), createField("Item", item), createField("Entry number", sequence)];
+  const kind = createSelect([
+    ["", "Any"],
+    ...KINDS.map((code) => /** @type {[string, string]} */ ([code, formatIdentifier(code)])),
+  ]);
+  const [date, text] = [createElement("input", { type: "date" }), createElement("input", { type: "search" })];
+  const controls = {
+    Card: card,
+    Item: item,
+    "Entry number": sequence,
+    Kind: kind,
+    "Booked on": date,
+    "Lot, reference or recipient": text,
+  };
+  const fields = Object.entries(controls).map(([label, control]) => createField(label, control));
   return {
     element: createElement("search", { className: "filters", oninput: handleChange }, ...fields),
-    /** @returns {Record<string, string | undefined>} */
-    getParameters() {
-      if (!/^\d{0,15}$/.test(sequence.value.trim())) throw new Error("An entry number has digits only.");
-      return Object.fromEntries(
-        Object.entries({ card, item, sequence }).map(([name, { value }]) => [name, value.trim() || undefined]),
+    /** @returns {Search} */
+    getSearch() {
+      if (!/^\d{0,15}$/.test(sequence.value.trim())) throw new InputError("An entry number has digits only.");
+      const parameters = Object.fromEntries(
+        Object.entries({ household: card, item, sequence }).map(([name, { value }]) => [
+          name,
+          value.trim() || undefined,
+        ]),
       );
+      return { parameters, kind: kind.value, date: date.value, text: text.value.trim() };
     },
     /** @param {Flag} flag */
     searchTarget({ target_sequence: targetSequence, household }) {
-      [card.value, item.value, sequence.value] = [
-        String(targetSequence === null ? household : ""),
-        "",
-        String(targetSequence ?? ""),
-      ];
+      Object.values(controls).forEach((control) => (control.value = ""));
+      if (targetSequence === null) card.value = String(household);
+      else sequence.value = String(targetSequence);
       handleChange();
     },
   };
@@ -104,8 +137,11 @@ function createEntryColumns(context) {
 
   /** @param {Submission} row */
   function renderResult(row) {
-    const [className, label] = STATE_BADGES[getSubmissionState(row)];
-    return [createBadge(className, label), createNote(describeResult(row))];
+    const state = getSubmissionState(row);
+    const excess = state === "applied" && describeExcess(catalog, row);
+    const isDismissed = state === "reversed" && row.entry.kind === "flag";
+    const [className, label] = STATE_BADGES[excess ? "excessive" : isDismissed ? "dismissed" : state];
+    return [createBadge(className, label), createNote(excess ? `${excess}.` : describeResult(row))];
   }
 
   /** @param {Submission} row */
@@ -154,7 +190,8 @@ function createSubmissionList(context, refresh) {
   /** @type {number[]} The `before` parameter of each page after the first, up to the displayed one. */
   let cursors = [];
   let lastTicket = 0;
-  const table = createTable(createEntryColumns(context), "No entries.");
+  const table = createTable(createEntryColumns(context), "");
+  const emptyText = createElement("p", { className: "placeholder" });
   const newerButton = createButton("Newer", () => changePage(cursors.slice(0, -1)));
   const olderButton = createButton("Older", () => changePage([...cursors, lastTicket]));
   newerButton.disabled = olderButton.disabled = true;
@@ -164,6 +201,7 @@ function createSubmissionList(context, refresh) {
     cursors = newCursors;
     newerButton.disabled = olderButton.disabled = true;
     table.clear();
+    emptyText.textContent = "";
     refresh();
   }
 
@@ -172,25 +210,30 @@ function createSubmissionList(context, refresh) {
       "div",
       {},
       table.element,
+      emptyText,
       createElement("div", { className: "buttons" }, newerButton, olderButton),
     ),
     changePage,
     /**
      * @param {Context["api"]["read"]} read
-     * @param {Record<string, string | boolean | undefined>} filter
-     * @returns {Promise<boolean>} Whether `filter` has a match.
+     * @param {Search} search
+     * @returns {Promise<boolean>} Whether `search` may have a match.
      */
-    async loadPage(read, filter) {
+    async loadPage(read, search) {
       const requestedCursors = cursors;
-      /** @type {{entries: Submission[]}} */
-      const { entries } = await read("entries", { ...filter, limit: PAGE_SIZE, before: cursors.at(-1) });
+      const { entries, nextBefore } = await fetchEntryPage(read, search, cursors.at(-1));
       if (requestedCursors === cursors) {
         table.update(entries);
-        lastTicket = entries.at(-1)?.ticket ?? 0;
+        lastTicket = nextBefore ?? 0;
         newerButton.disabled = cursors.length === 0;
-        olderButton.disabled = entries.length < PAGE_SIZE;
+        olderButton.disabled = nextBefore === undefined;
+        const hasOlder = entries.length === 0 && !olderButton.disabled;
+        updateText(
+          emptyText,
+          entries.length > 0 ? "" : hasOlder ? "None so far. Older searches further back." : "No entries.",
+        );
       }
-      return entries.length > 0 || requestedCursors.length > 0;
+      return entries.length > 0 || requestedCursors.length > 0 || nextBefore !== undefined;
     },
   };
 }
@@ -201,30 +244,30 @@ function createSubmissionList(context, refresh) {
  */
 export function createEntriesPage(context) {
   const list = createSubmissionList(context, () => page.refresh());
-  const orphanList = createSubmissionList(context, () => page.refresh());
+  const unmatchedList = createSubmissionList(context, () => page.refresh());
   const search = createSearchForm(context.catalog, () =>
-    [list, orphanList].forEach(({ changePage }) => changePage([])),
+    [list, unmatchedList].forEach(({ changePage }) => changePage([])),
   );
   const flagTable = createTable(createFlagColumns(context, search.searchTarget), "");
   const flagPanel = Object.assign(createPanel("Flagged for a supervisor", flagTable.element), { hidden: true });
-  const orphanSection = createElement(
+  const unmatchedSection = createElement(
     "div",
     { hidden: true },
     createElement("h3", {}, "Recorded before the depot's computer lost its disk"),
-    orphanList.element,
+    unmatchedList.element,
   );
 
-  const panels = [flagPanel, createPanel("Entries", search.element, list.element, orphanSection)];
+  const panels = [flagPanel, createPanel("Entries", search.element, list.element, unmatchedSection)];
   const page = createLedgerPage(context, panels, async (read) => {
-    const filter = search.getParameters();
+    const filter = search.getSearch();
     /** @type {[boolean, boolean, {flags: Flag[]}]} */
-    const [hasEntries, hasOrphans, { flags }] = await Promise.all([
+    const [hasEntries, hasUnmatched, { flags }] = await Promise.all([
       list.loadPage(read, filter),
-      orphanList.loadPage(read, { ...filter, without_id: true }),
+      unmatchedList.loadPage(read, { ...filter, parameters: { ...filter.parameters, without_id: true } }),
       read("flags", { depot: context.api.session.depot }),
     ]);
-    list.element.hidden = hasOrphans && !hasEntries;
-    orphanSection.hidden = !hasOrphans;
+    list.element.hidden = hasUnmatched && !hasEntries;
+    unmatchedSection.hidden = !hasUnmatched;
     flagTable.update(flags);
     flagPanel.hidden = flags.length === 0;
   });

@@ -1,30 +1,18 @@
 /** @file The paper fallback: tally sheets to print, and booking their rows afterwards. */
 
-import { createBasketInput, getBasketLines, loadBasket } from "../basket.js";
-import { openEntryDialog } from "../dialogs/entry-dialog.js";
-import { createButton, createElement, createField, createHint, createNote, createPanel, updateText } from "../dom.js";
-import { MAX_LINE_COUNT, normalizeCard } from "../entry.js";
-import { findItem, formatCount, formatDate, getDepotName, getItemName } from "../format.js";
-import { createIgnoreCountsInput } from "../forms.js";
+import { listSheetItems, loadBasket } from "../basket.js";
+import { openSheetDialog } from "../dialogs/tally-row.js";
+import { createButton, createElement, createHint, createNote, createPanel, updateText } from "../dom.js";
+import { formatCount, getDepotName } from "../format.js";
 import { createLedgerPage } from "../ledger-page.js";
 import { convertToAmount, convertToBaseUnits, formatInputNumber } from "../quantity.js";
-import { createScannableInput } from "../scanner.js";
 
 /** @import { Basket, Catalog, Context, Item } from "../types.js" */
 
-/** Fits one A4 or Letter page. */
-const SHEET_ROW_COUNT = 20;
-
-/**
- * @param {Context} context
- * @returns {Item[]} The basket's items or, without a basket, the rations.
- */
-function listSheetItems(context) {
-  const { catalog } = context;
-  const basketItems = loadBasket(context).lines.flatMap(({ item }) => findItem(catalog, item) ?? []);
-  const rations = catalog.items.filter(({ category }) => category === "ration");
-  return basketItems.length > 0 ? basketItems : rations.slice(0, MAX_LINE_COUNT);
-}
+/** A sheet with more items than this is printed in landscape. */
+const MAX_PORTRAIT_ITEM_COUNT = 3;
+/** Each fits one A4 or Letter page. */
+const SHEET_ROW_COUNTS = { portrait: 20, landscape: 12 };
 
 /**
  * @param {Catalog["late_issues"]} policy
@@ -65,10 +53,11 @@ function createSheet(context) {
     const note = describeRation(item, basket);
     return [`${item.name ?? item.code} (${convertToAmount(item, 0).unit})`, note ? createNote(note) : null];
   });
-  const headers = [["Row"], ["Card number"], ...itemHeaders, ["Signature"]].map((children) =>
+  const orientation = itemHeaders.length > MAX_PORTRAIT_ITEM_COUNT ? "landscape" : "portrait";
+  const headers = [["Row"], ["Card number"], ["Household size"], ...itemHeaders, ["Signature"]].map((children) =>
     createElement("th", {}, ...children),
   );
-  const rows = Array.from({ length: SHEET_ROW_COUNT }, (_, rowIndex) => {
+  const rows = Array.from({ length: SHEET_ROW_COUNTS[orientation] }, (_, rowIndex) => {
     const emptyCells = headers.slice(1).map(() => createElement("td"));
     return createElement("tr", {}, createElement("td", {}, String(rowIndex + 1)), ...emptyCells);
   });
@@ -77,11 +66,11 @@ function createSheet(context) {
     createElement("p", { className: "blanks" }, ...labels.map((label) => createElement("span", {}, label)));
   return createElement(
     "section",
-    { className: "sheet", ariaLabel: "Tally sheet" },
+    { className: `sheet ${orientation}`, ariaLabel: "Tally sheet" },
     createElement("h2", {}, `Tally sheet: ${getDepotName(catalog, api.session.depot)}`),
     createBlanks("Date", "Sheet number", "Clerk"),
     createHint(
-      "Use a new sheet each day. Write what each household took. Circle the row if its card was also scanned at the counter, so that it is not booked twice.",
+      "Use a new sheet each day. Write what each household took, also if its card was scanned. Every row must be booked.",
     ),
     createElement(
       "table",
@@ -94,60 +83,12 @@ function createSheet(context) {
 }
 
 /**
- * Opens the dialog for one row, and again for the next row after each Submit.
- * @param {Context} context
- * @param {{card: string, date: string, ignoresLaterCounts?: boolean}} [previousRow]
- */
-function openRowDialog(context, previousRow) {
-  const { catalog, statusFeed } = context;
-  const date = createElement("input", {
-    type: "date",
-    required: true,
-    max: statusFeed.lastStatus.date,
-    value: previousRow?.date ?? "",
-  });
-  const card = Object.assign(createScannableInput(), { autofocus: previousRow !== undefined });
-  const goods = createBasketInput(catalog, [...new Set([...listSheetItems(context), ...catalog.items])]);
-  const lotInputs = new Map(
-    catalog.items.filter((item) => item.is_lot_tracked).map(({ code }) => [code, createElement("input")]),
-  );
-  const lotFields = [...lotInputs].map(([item, input]) => createField(`Lot of ${getItemName(catalog, item)}`, input));
-  const ignoreCounts = createIgnoreCountsInput(previousRow?.ignoresLaterCounts);
-  const hint = previousRow
-    ? `Card ${previousRow.card} of ${formatDate(previousRow.date)} is saved. Enter the next row, or cancel to see the results.`
-    : "Enter what the household took. It is recorded even if it is over the allowance.";
-  openEntryDialog(
-    context,
-    "Book a row",
-    [
-      createHint(hint),
-      createField("Date on the sheet", date),
-      createField("Card number", card),
-      goods.element,
-      ...lotFields,
-      ignoreCounts.element,
-    ],
-    () => ({
-      kind: "late_issue",
-      household: normalizeCard(card.value),
-      issued_on: date.value,
-      lines: getBasketLines(catalog, { lines: goods.getLines() }).map((line) => ({
-        ...line,
-        lot: lotInputs.get(line.item)?.value.trim() || undefined,
-      })),
-      ignore_later_counts: ignoreCounts.getValue(),
-    }),
-    () => openRowDialog(context, { card: card.value, date: date.value, ignoresLaterCounts: ignoreCounts.getValue() }),
-  );
-}
-
-/**
  * @param {Context} context
  * @returns {HTMLElement}
  */
 export function createTallyPage(context) {
   const policyText = createHint("");
-  const bookButton = createButton("Book a sheet", () => openRowDialog(context));
+  const bookButton = createButton("Book a sheet", () => openSheetDialog(context));
 
   /** @param {Catalog} catalog */
   function updatePolicy({ late_issues: policy }) {

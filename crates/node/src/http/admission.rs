@@ -3,14 +3,16 @@
 use axum::http::StatusCode;
 use serde::Deserialize;
 use slotledger_core_api::SubmitError;
-use slotledger_replica::{AdmissionError, DateAnswer, Draft, HostClock, Refusal, StaleReason, View};
+use slotledger_http_api::{DistinctFrom, RepetitionCheck};
+use slotledger_replica::{AdmissionError, DateAnswer, Draft, HostClock, Refusal, RepetitionDraft, StaleReason, View};
 use utoipa::ToSchema;
 
 use super::auth::Principal;
+use super::entry_reply::describe_submission;
 use super::extract::JsonObject;
 use super::problem::{Problem, QueryError};
 use crate::shared::Shared;
-use crate::storage::StorageError;
+use crate::storage::{Reader, StorageError};
 
 /// The fields that submissions and predictions have beside those of their entry.
 #[derive(Deserialize, ToSchema)]
@@ -18,12 +20,21 @@ pub(super) struct DraftFields {
     /// An answer to the question `current_date`, copied from its `fields`. It is not part of the entry's content.
     #[schema(value_type = Option<String>, pattern = "^(other|[0-9]{4}-[0-9]{2}-[0-9]{2})@-?[0-9]+$")]
     current_date: Option<DateAnswer>,
+    /// Asks the question `repetition` if the entry may record an event a second time.
+    #[schema(inline)]
+    repetition_check: Option<RepetitionCheck>,
+    /// An answer to the question `repetition`, copied from its `fields`. It is not part of the entry's content.
+    #[schema(inline)]
+    distinct_from: Option<DistinctFrom>,
 }
 
 /// Parses the fields that submissions and predictions share.
-pub(super) fn parse_draft(mut body: JsonObject, principal: &Principal) -> Result<Draft, Problem> {
-    let DraftFields { current_date } = body.split_fields(&["current_date"]).parse_fields()?;
-    Ok(Draft { current_date, ..Draft::new(body.parse_fields()?, principal.name.clone(), principal.role) })
+pub(super) fn parse_draft(shared: &Shared, mut body: JsonObject, principal: &Principal) -> Result<Draft, Problem> {
+    let DraftFields { current_date, repetition_check, distinct_from } =
+        body.split_fields(&["current_date", "repetition_check", "distinct_from"]).parse_fields()?;
+    let (distinct_from, running_time) = (distinct_from.unwrap_or_default(), shared.running_clock.read_time());
+    let repetition = repetition_check.map(|check| RepetitionDraft { check, distinct_from, running_time });
+    Ok(Draft { current_date, repetition, ..Draft::new(body.parse_fields()?, principal.name.clone(), principal.role) })
 }
 
 /// Reads the clocks. Without a radio the node is not recovered, and the monotonic time has no use.
@@ -31,8 +42,21 @@ pub(super) fn read_clock(shared: &Shared) -> HostClock {
     shared.wall_clock.read_clock(shared.driver.read_clock_us().unwrap_or_default())
 }
 
-pub(super) fn convert_error(shared: &Shared, view: &View, error: AdmissionError<StorageError>) -> QueryError {
+pub(super) fn convert_error(
+    shared: &Shared,
+    view: &View,
+    reader: &Reader,
+    error: AdmissionError<StorageError>,
+) -> QueryError {
     match error {
+        AdmissionError::Refused(Refusal::Repetition(question, Some(submission))) => {
+            let mut problem = Problem::from(question);
+            match describe_submission(reader, shared.config.index, *submission, &view.into()) {
+                Ok(reply) => problem.document.repeated_entry = Some(reply),
+                Err(error) => return error.into(),
+            }
+            problem.into()
+        }
         AdmissionError::Refused(refusal) => describe_refusal(shared, view, refusal).into(),
         AdmissionError::Store(error) => error.into(),
     }
@@ -40,7 +64,7 @@ pub(super) fn convert_error(shared: &Shared, view: &View, error: AdmissionError<
 
 fn describe_refusal(shared: &Shared, view: &View, refusal: Refusal) -> Problem {
     match refusal {
-        Refusal::Question(question) => question.into(),
+        Refusal::Question(question) | Refusal::Repetition(question, _) => question.into(),
         Refusal::Date(refusal) => refusal.into(),
         Refusal::Request(_) | Refusal::NoRoomForSubmitter(..) | Refusal::Contradiction(_) => {
             Problem::unprocessable(refusal)

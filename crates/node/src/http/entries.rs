@@ -127,7 +127,7 @@ pub(super) async fn submit_entry(
     if series.source.as_ref().is_some_and(|source| source.chars().count() > MAX_SOURCE_LENGTH) {
         return Err(Problem::unprocessable(format!("source must have at most {MAX_SOURCE_LENGTH} characters")));
     }
-    let draft = Draft { source: series.source, ..parse_draft(body, &principal)? };
+    let draft = Draft { source: series.source, ..parse_draft(&shared, body, &principal)? };
     let attempt = Attempt { id, first_tried_height, previous_id: series.previous_id, checked_id, draft };
     let (reading, reply) = loop {
         match query_snapshot(&shared, |view, reader| admit_request(&shared, view, reader, &attempt)).await? {
@@ -157,7 +157,7 @@ fn admit_request(shared: &Shared, view: &View, reader: &Reader, attempt: &Attemp
         Ok(())
     };
     let result = shared.replica.lock().admit_request(view, reader, attempt, read_clock(shared), submit);
-    result.map_err(|error| convert_error(shared, view, error))
+    result.map_err(|error| convert_error(shared, view, reader, error))
 }
 
 /// Get a submission

@@ -2,12 +2,14 @@
 
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict};
-use slotledger_ledger::{DepotStatus, EntryKind, EntryRequest, Ledger, Movement, MovementKind};
+use slotledger_ledger::{DepotStatus, EncodedEntry, EntryKind, EntryRequest, Ledger, Movement, MovementKind};
 use slotledger_replica::{Submission, SubmissionState};
 
 use super::reading::ReadSnapshot;
 use crate::storage::{Reader, StorageError, SubmissionFilter};
 
+const MAX_COMPARED_ENTRY_COUNT: u32 = 200;
+const MAX_EQUAL_ENTRY_COUNT: usize = 8;
 const REMOVAL_REASON: &str = "officers removed this depot before the entry committed, so it is not in the ledger";
 const KEY_REPLACEMENT_REASON: &str = "officers replaced this node's key before the entry committed; repeat it with the \
     same id at the node with the depot's new key, which applies it once and has its outcome; send this reply's \
@@ -33,6 +35,7 @@ pub(super) fn create_reply(
         source: None,
         status: EntryStatus::Pending,
         is_provisional: false,
+        equal_sequences: Vec::new(),
         verdict: Verdict::default(),
         height: None,
         index: None,
@@ -93,7 +96,12 @@ pub(super) fn describe_submission(
                 && reading.find_gap_with_own_entries().is_some_and(|gap| gap.last_height > position.height)
                 && !ledger.has_undo_record(depot, position.sequence);
         }
-        SubmissionState::Unknown => reply.status = EntryStatus::Unknown,
+        SubmissionState::Unknown => {
+            reply.status = EntryStatus::Unknown;
+            if !reply.id.is_empty() {
+                reply.equal_sequences = list_equal_sequences(reader, reading, &submission.entry, &reply.entry)?;
+            }
+        }
         SubmissionState::Pending => {
             if let Some(reason) = find_eviction_reason(reading, depot) {
                 (reply.status, reply.verdict.reason) = (EntryStatus::Unknown, Some(reason.into()));
@@ -102,6 +110,29 @@ pub(super) fn describe_submission(
         }
     }
     Ok(reply)
+}
+
+/// Returns the numbers of the latest unmatched entries that equal `entry`, unless a gap may hide a later one.
+fn list_equal_sequences(
+    reader: &Reader,
+    reading: &ReadSnapshot,
+    entry: &EncodedEntry,
+    request: &EntryRequest,
+) -> Result<Vec<u64>, StorageError> {
+    let gap_height = reading.find_gap_with_own_entries().map_or(0, |gap| gap.last_height);
+    let filter = SubmissionFilter {
+        is_without_id: true,
+        is_without_card: request.household.is_none() && SubmissionFilter::has_goods(entry),
+        limit: MAX_COMPARED_ENTRY_COUNT,
+        ..SubmissionFilter::for_card(&reading.ledger, request.household)
+    };
+    let content = entry.to_content();
+    let equal_entries = reader.search_submissions(&filter)?.into_iter().filter(|it| it.entry.to_content() == content);
+    let positions = equal_entries.filter_map(|equal_entry| match equal_entry.state {
+        SubmissionState::Committed(position, _) if position.height > gap_height => Some(position.sequence),
+        _ => None,
+    });
+    Ok(positions.take(MAX_EQUAL_ENTRY_COUNT).collect())
 }
 
 fn find_reversal(

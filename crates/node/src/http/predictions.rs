@@ -56,12 +56,12 @@ pub(super) async fn predict_outcome(
     readable: Readable,
     body: JsonObject,
 ) -> Result<ReadReply<EntryPrediction>, Problem> {
-    let draft = parse_draft(body, &principal)?;
+    let draft = parse_draft(&shared, body, &principal)?;
     query_snapshot(&shared, |view, reader| {
         let snapshot = readable.read_shared_state(&shared, view)?;
         let result = shared.replica.lock().predict_outcome(view, reader, &draft, read_clock(&shared));
-        let (outcome, movements) = result.map_err(|error| convert_error(&shared, view, error))?;
-        let verdict = Verdict::new(&outcome, view.ledger.catalog());
+        let (outcome, movements) = result.map_err(|error| convert_error(&shared, view, reader, error))?;
+        let verdict = Verdict::new(&outcome, view.ledger.catalog()).with_movements(&movements, view.ledger.catalog());
         Ok(snapshot.create_reply(EntryPrediction { verdict, movements: describe_movements(movements, &view.ledger) }))
     })
     .await
@@ -122,9 +122,9 @@ fn predict_next_entry(
     entry: &RawValue,
     principal: &Principal,
 ) -> Result<Prediction, QueryError> {
-    let draft = parse_draft(JsonObject::from_slice(entry.get().as_bytes())?, principal)?;
+    let draft = parse_draft(shared, JsonObject::from_slice(entry.get().as_bytes())?, principal)?;
     let result = shared.replica.lock().extend_series(view, reader, series, &draft, read_clock(shared));
-    let (sequence, outcome) = result.map_err(|error| convert_error(shared, view, error))?;
+    let (sequence, outcome) = result.map_err(|error| convert_error(shared, view, reader, error))?;
     let verdict = Verdict::new(&outcome, series.ledger().catalog());
     Ok(Prediction { sequence: Some(sequence), verdict, refusal: None })
 }

@@ -31,6 +31,7 @@ impl Problem {
             status: status.as_u16(),
             detail: detail.to_string(),
             question: None,
+            repeated_entry: None,
         };
         Self { document: document.into(), retry_after_s: None, height: None }
     }

@@ -1,7 +1,6 @@
 //! Queries. In WAL mode they neither wait for the writer nor see a transaction before its sync.
 
-use std::ops::ControlFlow;
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Statement, Transaction};
@@ -11,13 +10,14 @@ use slotledger_crypto::Digest;
 use slotledger_ledger::{
     Card, CommitteeChange, Date, EncodedEntry, Header, ItemHistory, ItemIndex, Ledger, Movement, PastEntry,
 };
-use slotledger_replica::{Gap, Store, Submission, SubmissionState};
+use slotledger_replica::{Candidate, Gap, Store, Submission, SubmissionState};
 
 use super::copies::{run_twice, select_twice};
 use super::daily_issues::{IssueTotals, select_issue_totals};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::DATABASE_FILE;
 use super::gaps::select_gaps;
+use super::index::candidates;
 use super::index::effects::{self, Effects, Reversal};
 use super::index::history;
 use super::index::search::{self, SubmissionFilter};
@@ -144,7 +144,7 @@ impl Reader {
     }
 
     /// Returns the date of the first entry that the node generated and that committed above `height`.
-    pub fn find_date_after(&self, height: u64) -> Result<Option<Date>, StorageError> {
+    fn find_date_after(&self, height: u64) -> Result<Option<Date>, StorageError> {
         let select = || select_submissions(&self.connection, "id IS NULL ORDER BY ticket", []);
         let is_later =
             |it: &Submission| matches!(&it.state, SubmissionState::Committed(position, _) if position.height > height);
@@ -275,6 +275,22 @@ impl Store for Reader {
     ) -> Result<Option<Ticket>, StorageError> {
         let filter = SubmissionFilter { item, limit: 1, ..SubmissionFilter::for_card(ledger, card) };
         Ok(self.search_submissions(&filter)?.first().map(|submission| submission.ticket))
+    }
+
+    fn visit_candidates(
+        &self,
+        ledger: &Ledger,
+        card: Option<Card>,
+        visit: &mut dyn FnMut(Candidate) -> ControlFlow<()>,
+    ) -> Result<(), StorageError> {
+        let _snapshot = self.start_snapshot()?;
+        run_in_directory(&self.directory, || candidates::visit_candidates(&self.connection, ledger, card, visit))
+    }
+
+    fn find_gap_end_date(&self, ledger: &Ledger) -> Result<Option<Date>, StorageError> {
+        let Some(gap) = self.get_gaps()?.into_iter().rfind(|gap| gap.has_own_entries) else { return Ok(None) };
+        let date = if gap.date.is_some() { gap.date } else { self.find_date_after(gap.last_height)? };
+        Ok(date.or(Some(ledger.date())))
     }
 
     fn add_next_block(&self, history: &mut ItemHistory) -> Result<(), StorageError> {

@@ -6,14 +6,20 @@ use serde::de::DeserializeOwned;
 use slotledger_core_api::{Commit, Ticket};
 use slotledger_crypto::Digest;
 use slotledger_ledger::{BlockSalt, CertifiedBlock, Outcome};
-use slotledger_replica::Submission;
+use slotledger_replica::{Submission, SubmissionContext};
 
 use super::error::StorageFault;
 
-/// The request's hash and then the source, if there are any, follow the other fields.
+/// Precedes a submission's context. No source starts with it, since it is not valid in UTF-8.
+const CONTEXT_MARKER: u8 = 0xff;
+
+/// The request's hash, the context and the source, if there are any, follow the other fields.
 pub(super) fn encode_submission(submission: &Submission) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(submission).expect("a submission is serializable");
     bytes.extend(submission.request_hash.iter().flatten());
+    if submission.request_hash.is_some() && submission.context != SubmissionContext::default() {
+        bytes = postcard::to_extend(&(CONTEXT_MARKER, submission.context), bytes).expect("a context is serializable");
+    }
     bytes.extend(submission.source.iter().flat_map(|source| source.bytes()));
     append_checksum(&get_submission_key(submission.ticket, &submission.id), bytes)
 }
@@ -22,9 +28,14 @@ pub(super) fn decode_submission(ticket: Ticket, id: Option<String>, data: &[u8])
     let (submission, rest) = strip_checksum(&get_submission_key(ticket, &id), data)
         .and_then(|bytes| postcard::take_from_bytes(bytes).ok())
         .ok_or_else(|| StorageFault::Corrupt("a row of submissions fails its checksum".into()))?;
-    let (request_hash, source) = rest.split_first_chunk().unzip();
-    let source = source.filter(|bytes| !bytes.is_empty()).map(|bytes| String::from_utf8_lossy(bytes).into());
-    Ok(Submission { ticket, id, request_hash: request_hash.copied(), source, ..submission })
+    let (request_hash, rest) = rest.split_first_chunk().map_or((None, &[][..]), |(hash, rest)| (Some(*hash), rest));
+    let (context, source) = match rest {
+        [CONTEXT_MARKER, rest @ ..] => postcard::take_from_bytes(rest)
+            .map_err(|_| StorageFault::Corrupt(format!("submission {ticket} has an invalid context")))?,
+        _ => (SubmissionContext::default(), rest),
+    };
+    let source = (!source.is_empty()).then(|| String::from_utf8_lossy(source).into());
+    Ok(Submission { ticket, id, request_hash, source, context, ..submission })
 }
 
 pub(super) fn select_submissions(

@@ -12,6 +12,7 @@ use super::index::updates;
 use super::rows::{
     IS_LAST_SENDER, StoredBlock, append_checksum, encode_submission, select_submissions, store_variable,
 };
+use super::running_time::{raise_running_time, select_running_time};
 
 /// A connection on which a transaction is open.
 pub(super) struct SqlTransaction<'a>(pub &'a Connection);
@@ -30,14 +31,17 @@ impl Transaction for SqlTransaction<'_> {
         let is_pending = matches!(submission.state, SubmissionState::Pending);
         let row = (submission.ticket, &submission.id, is_pending, encode_submission(submission));
         self.execute_statement("INSERT INTO submissions VALUES (?1, ?2, ?3, ?4)", row)?;
+        // A restored submission has the time of the database that it comes from.
+        submission.context.commit_running_time_ms.map_or(Ok(()), |time_ms| raise_running_time(self.0, time_ms))?;
         updates::index_submission(self.0, submission)
     }
 
     fn resolve_submission(&mut self, ticket: Ticket, state: SubmissionState) -> Result<(), StorageFault> {
-        let submission = select_submissions(self.0, "ticket = ?1", [ticket])?
+        let mut submission = select_submissions(self.0, "ticket = ?1", [ticket])?
             .pop()
             .filter(|submission| matches!(submission.state, SubmissionState::Pending))
             .ok_or_else(|| StorageFault::Corrupt(format!("submission {ticket} is not pending")))?;
+        submission.context.commit_running_time_ms.get_or_insert(select_running_time(self.0)?);
         let row = (ticket, encode_submission(&Submission { state, ..submission }));
         self.execute_statement("UPDATE submissions SET is_pending = 0, data = ?2 WHERE ticket = ?1", row)
     }

@@ -12,6 +12,7 @@ use super::counters::{CountFile, Counters, store_height};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::{DATABASE_FILE, FileStamp, WAL_FILE};
 use super::index::updates;
+use super::running_time::{RunningClock, raise_running_time};
 use super::transaction::SqlTransaction;
 use super::wal;
 
@@ -27,6 +28,7 @@ pub(crate) struct Writer {
     database_stamp: FileStamp,
     wal_stamp: FileStamp,
     counters: Counters,
+    pub running_clock: RunningClock,
     count_file: Arc<CountFile>,
     committee: Committee,
     /// The connection's count of changed rows at the last WAL checkpoint.
@@ -65,6 +67,7 @@ impl Writer {
                 database_stamp: FileStamp::read(directory, DATABASE_FILE)?,
                 wal_stamp: FileStamp::read(directory, WAL_FILE)?,
                 counters: Counters::select(&connection)?,
+                running_clock: RunningClock::start(&connection)?,
                 count_file,
                 connection,
                 committee: ledger.committee().clone(),
@@ -88,6 +91,7 @@ impl Writer {
             self.counters.generation += u64::from(std::mem::take(&mut self.is_wal_empty));
             self.counters.transaction_count += 1;
             self.counters.store(&transaction)?;
+            raise_running_time(&transaction, self.running_clock.read_time().now_ms)?;
             batch.chain_steps.last().map_or(Ok(()), |step| store_height(&transaction, step.header().height))?;
             batch.write_to(&mut SqlTransaction(&transaction), &mut self.committee)?;
             transaction.commit()?;

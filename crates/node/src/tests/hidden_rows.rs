@@ -5,7 +5,6 @@ use std::fs;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rusqlite::Connection;
-use slotledger_ledger::Card;
 use slotledger_replica::Store;
 
 use super::faulty_disk::FaultyDisk;
@@ -25,7 +24,7 @@ fn read_answers(depot: &Depot) -> Result<Vec<String>, StorageError> {
     let mut answers = Vec::new();
     let edits: [fn(&mut SubmissionFilter); 7] = [
         |_| {},
-        |filter| filter.card = Some([Card::Number(17); 2]),
+        |filter| filter.card_keys = Some(vec![17]),
         |filter| filter.item = Some(0),
         |filter| filter.is_pending_only = !filter.is_without_id,
         |filter| filter.id_prefix = Some("iss".into()),

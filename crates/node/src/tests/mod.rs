@@ -19,6 +19,7 @@ mod predictions;
 mod random_retries;
 mod reads;
 mod release;
+mod repetitions;
 mod restore;
 mod retries;
 mod storage;

@@ -26,6 +26,7 @@ pub fn create_pending_submission(ticket: u64, id: &str, entry: &EncodedEntry) ->
         id: Some(id.into()),
         request_hash: None,
         source: None,
+        context: Default::default(),
         entry: entry.clone(),
         submitted_by: "carl".into(),
         submitted_unix_ms: 1_800_000_000_000,
@@ -126,7 +127,9 @@ fn dump_tables(depot: &Depot) -> BTreeMap<String, Vec<String>> {
     let dump_table = |row: Vec<Value>| {
         let Value::Text(name) = &row[0] else { panic!("expected a table name, got {row:?}") };
         let rows = select_rows(&format!("SELECT * FROM {name}")).into_iter().map(|row| format!("{row:?}"));
-        let is_counter = |row: &String| row.contains("wal_generation") || row.contains("transaction_count");
+        let is_counter = |row: &String| {
+            ["wal_generation", "transaction_count", "running_time"].iter().any(|name| row.contains(name))
+        };
         (name.clone(), rows.filter(|row| !is_counter(row)).collect())
     };
     select_rows("SELECT name FROM sqlite_schema WHERE type = 'table'").into_iter().map(dump_table).collect()

@@ -76,6 +76,7 @@ fn create_submission(ticket: u64, entry: &EncodedEntry, rng: &mut ChaCha8Rng) ->
     Submission {
         request_hash: Some([0; 16]),
         source: None,
+        context: Default::default(),
         ticket,
         // As long as a UUID, and as badly ordered.
         id: Some(hex::encode(rng.random::<[u8; 18]>())),

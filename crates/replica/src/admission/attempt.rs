@@ -1,14 +1,16 @@
 //! What a client sends, and the state against which it is checked.
 
 use slotledger_crypto::NodeIndex;
-use slotledger_http_api::Role;
+use slotledger_http_api::{DistinctFrom, RepetitionCheck, Role};
 use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger, PastEntry};
 
 use crate::calendar::{DateAnswer, HostClock};
+use crate::records::RunningTime;
 use crate::refusal::Refusal;
 use crate::view::View;
 
 /// What a submission and a prediction have in common.
+#[derive(Clone)]
 pub struct Draft {
     /// The entry.
     pub request: EntryRequest,
@@ -20,18 +22,31 @@ pub struct Draft {
     pub source: Option<String>,
     /// The answer to the question `current_date`.
     pub current_date: Option<DateAnswer>,
+    /// Present if the client asks for a comparison with earlier entries.
+    pub repetition: Option<RepetitionDraft>,
 }
 
 impl Draft {
     /// Returns the draft of `request` without any optional field.
     pub fn new(request: EntryRequest, submitted_by: String, role: Role) -> Self {
-        Self { request, submitted_by, role, source: None, current_date: None }
+        Self { request, submitted_by, role, source: None, current_date: None, repetition: None }
     }
 
     pub(super) fn check_permission(&self) -> Result<(), Refusal> {
         let role = if self.request.needs_supervisor() { Role::Supervisor } else { Role::Clerk };
         (self.role >= role).then_some(()).ok_or(Refusal::Forbidden(self.request.kind, role))
     }
+}
+
+/// What a client has sent for the comparison of its request, and when.
+#[derive(Clone)]
+pub struct RepetitionDraft {
+    /// The client's times.
+    pub check: RepetitionCheck,
+    /// The answers so far.
+    pub distinct_from: DistinctFrom,
+    /// The node's time.
+    pub running_time: RunningTime,
 }
 
 /// One try to submit a [`Draft`].

@@ -5,21 +5,24 @@
 
 mod attempt;
 mod counts;
+mod duplicates;
 mod preconditions;
 mod retry;
 mod series;
+mod similarity;
 
 use slotledger_core_api::SubmitError;
 use slotledger_http_api::{Role, get_bound_depot};
 use slotledger_ledger::{EncodedEntry, Movement, Outcome, RequestError};
 
 use self::attempt::Context;
-pub use self::attempt::{Attempt, Draft};
+pub use self::attempt::{Attempt, Draft, RepetitionDraft};
+pub use self::duplicates::Finding;
 pub use self::retry::Admitted;
 pub use self::series::Series;
 use crate::calendar::HostClock;
 use crate::queue::{NewSubmission, check_view};
-use crate::records::Submission;
+use crate::records::{Submission, SubmissionContext};
 use crate::refusal::{AdmissionError, Refusal};
 use crate::replica::Replica;
 use crate::store::Store;
@@ -81,10 +84,12 @@ impl Replica {
                 )?
             }
         };
+        let created_unix_ms = draft.repetition.as_ref().map(|repetition| repetition.check.created_unix_ms);
         let new_submission = NewSubmission {
             id: Some(id.clone()),
             request_hash: Some(retry::hash_request(&draft.request)),
             source: draft.source.clone(),
+            context: SubmissionContext::new(ledger, &draft.request, created_unix_ms),
             entry,
             submitted_by: draft.submitted_by.clone(),
             submitted_unix_ms: clock.unix_ms,
@@ -153,6 +158,7 @@ impl Replica {
     ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
         let Context { view, depot, ledger, clock, .. } = *context;
         let content = ledger.resolve_request(&draft.request)?;
+        let draft = &*self.check_repetition(view, context.store, draft)?;
         // An auditor may predict, but states nothing.
         let date_answer = draft.current_date.filter(|_| draft.role >= Role::Clerk);
         // Only a prediction gets here with a stale view, and its reply says so.

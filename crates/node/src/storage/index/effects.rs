@@ -88,6 +88,10 @@ fn select_by_sequence<T: serde::de::DeserializeOwned>(
     }
     let mut statement = connection.prepare_cached(&format!("SELECT data FROM {table} WHERE sequence = ?1"))?;
     let data: Option<Vec<u8>> = statement.query_row([sequence], |row| row.get(0)).optional()?.flatten();
+    let query = "SELECT 1 FROM effects INDEXED BY effects_without_data WHERE sequence = ?1 AND data IS NULL";
+    if data.is_none() && !(table == "effects" && connection.prepare_cached(query)?.exists([sequence])?) {
+        return Err(StorageFault::Corrupt(format!("row {sequence} of {table} has lost its data")));
+    }
     data.map(|data| decode_value(table, &sequence.to_le_bytes(), &data)).transpose()
 }
 

@@ -1,6 +1,6 @@
 //! The keys under which a search finds an entry: its cards and its items.
 
-use slotledger_ledger::{Beneficiary, Card, Entry, FlagTarget, ItemIndex, Line};
+use slotledger_ledger::{Beneficiary, Card, CardNumber, Entry, FlagTarget, ItemIndex, Line};
 
 /// The search key of an entry that has goods and no card.
 pub const NO_CARD_KEY: i64 = i64::MIN;
@@ -13,6 +13,11 @@ pub fn get_card_key(card: Card) -> i64 {
             i64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")) & i64::MAX | 1 << 62
         }
     }
+}
+
+/// The key of an entry whose card is not its household's first, which no later change of cards makes obsolete.
+pub fn get_household_key(number: CardNumber) -> i64 {
+    NO_CARD_KEY + 1 + number as i64
 }
 
 pub fn get_item_key(item: ItemIndex) -> i64 {

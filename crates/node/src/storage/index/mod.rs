@@ -1,5 +1,6 @@
 //! The tables that are derived from the blocks and the submissions.
 
+pub mod candidates;
 pub mod effects;
 pub mod history;
 pub mod keys;

@@ -2,11 +2,11 @@
 
 use rusqlite::{Connection, named_params};
 use slotledger_core_api::Ticket;
-use slotledger_ledger::{Card, ItemIndex, Ledger};
+use slotledger_ledger::{Card, EncodedEntry, ItemIndex, Ledger};
 use slotledger_replica::{Submission, SubmissionState};
 
 use super::effects::select_reversal;
-use super::keys::{NO_CARD_KEY, get_card_key, get_item_key};
+use super::keys::{NO_CARD_KEY, get_card_key, get_household_key, get_item_key, list_search_keys};
 use super::unmatched_entries::decode_row;
 use super::updates::list_all_keys;
 use crate::storage::copies::select_twice;
@@ -21,8 +21,8 @@ pub struct SubmissionFilter {
     /// Searches the entries that no submission explains instead.
     pub is_without_id: bool,
     pub is_pending_only: bool,
-    /// The card as printed and by its register index. Entries have both forms.
-    pub card: Option<[Card; 2]>,
+    /// The entry has one of these search keys.
+    pub card_keys: Option<Vec<i64>>,
     pub is_without_card: bool,
     pub item: Option<ItemIndex>,
     pub sequence: Option<u64>,
@@ -39,7 +39,7 @@ impl SubmissionFilter {
         Self {
             is_without_id: false,
             is_pending_only: false,
-            card: card.map(|card| Self::list_card_forms(ledger, card)),
+            card_keys: card.map(|card| Self::list_card_keys(ledger, card)),
             is_without_card: card.is_none(),
             item: None,
             sequence: None,
@@ -50,9 +50,25 @@ impl SubmissionFilter {
         }
     }
 
-    /// Returns the value of the field `card`.
-    pub fn list_card_forms(ledger: &Ledger, card: Card) -> [Card; 2] {
-        [card, ledger.find_card(card).map_or(card, Card::Number)]
+    /// Returns the keys of `card` as printed and by its register index. Entries have both forms.
+    pub fn list_card_keys(ledger: &Ledger, card: Card) -> Vec<i64> {
+        [card].into_iter().chain(ledger.find_card(card).map(Card::Number)).map(get_card_key).collect()
+    }
+
+    /// Returns the keys of `card`, of its household, and of that household's other cards.
+    pub fn list_household_keys(ledger: &Ledger, card: Card) -> Vec<i64> {
+        let number = ledger.find_household_number(card, None);
+        let cards = number.into_iter().flat_map(|number| ledger.list_household_cards(number)).chain([card]);
+        cards.flat_map(|card| Self::list_card_keys(ledger, card)).chain(number.map(get_household_key)).collect()
+    }
+
+    /// Returns whether a search by item can find `entry`.
+    pub fn has_goods(entry: &EncodedEntry) -> bool {
+        list_search_keys(&entry.decode()).iter().any(|&key| key < 0)
+    }
+
+    fn encode_card_keys(&self) -> Option<String> {
+        self.card_keys.as_ref().map(|keys| serde_json::json!(keys).to_string())
     }
 }
 
@@ -74,13 +90,13 @@ pub fn search_submissions(connection: &Connection, filter: &SubmissionFilter) ->
 
 /// Returns whether `submission` meets the conditions of `filter` that a search takes from an index.
 fn is_match(connection: &Connection, submission: &Submission, filter: &SubmissionFilter) -> Result<bool, StorageFault> {
-    let keys = list_all_keys(connection, &submission.entry.decode())?;
+    let keys = list_all_keys(connection, submission)?;
     let sequence = submission.get_sequence();
     let is_reversed_after = |height| {
         let reversal = sequence.map(|sequence| select_reversal(connection, sequence)).transpose()?.flatten();
         Ok::<_, StorageFault>(reversal.is_some_and(|reversal| reversal.height > height))
     };
-    Ok(filter.card.is_none_or(|cards| cards.iter().any(|&card| keys.contains(&get_card_key(card))))
+    Ok(filter.card_keys.as_ref().is_none_or(|card_keys| card_keys.iter().any(|key| keys.contains(key)))
         && filter.item.is_none_or(|item| keys.contains(&get_item_key(item)))
         && (!filter.is_without_card || keys.contains(&NO_CARD_KEY))
         && (!filter.is_pending_only || matches!(submission.state, SubmissionState::Pending))
@@ -96,7 +112,9 @@ fn select_matching_submissions(
     let candidates = match filter {
         SubmissionFilter { sequence: Some(_), .. } => "{effects} WHERE sequence = :sequence",
         SubmissionFilter { is_pending_only: true, .. } => "{pending} WHERE is_pending",
-        SubmissionFilter { card: Some(_), .. } => "{search_keys} WHERE key IN (:card, :card_index)",
+        SubmissionFilter { card_keys: Some(_), .. } => {
+            "{search_keys} WHERE key IN (SELECT value FROM json_each(:cards))"
+        }
         SubmissionFilter { reversed_after_height: Some(_), .. } => REVERSED_SUBMISSIONS,
         // The index on `id` has the tickets, so limiting them here avoids reading the row of every match.
         SubmissionFilter { id_prefix: Some(_), .. } => {
@@ -111,12 +129,13 @@ fn select_matching_submissions(
     let prefix_condition =
         if candidates.contains("{ids}") { "true" } else { "+id >= :prefix AND +id < :prefix || x'ff'" };
     let query = format!(
-        "SELECT ticket FROM (SELECT ticket FROM {candidates}) AS candidate CROSS JOIN {{submissions}} USING (ticket)
+        "SELECT DISTINCT ticket FROM (SELECT ticket FROM {candidates}) AS candidate CROSS JOIN {{submissions}} USING (ticket)
          WHERE candidate.ticket < :before AND id NOT NULL
              AND (NOT :is_pending_only OR candidate.ticket IN (SELECT ticket FROM {{pending}} WHERE is_pending))
              AND (:prefix IS NULL OR {prefix_condition})
-             AND (:card IS NULL OR EXISTS (
-                 SELECT 1 FROM {{search_keys}} WHERE key IN (:card, :card_index) AND ticket = candidate.ticket))
+             AND (:cards IS NULL OR EXISTS (
+                 SELECT 1 FROM {{search_keys}} WHERE key IN (SELECT value FROM json_each(:cards))
+                 AND ticket = candidate.ticket))
              AND (:item IS NULL OR EXISTS (
                  SELECT 1 FROM {{search_keys}} WHERE key = :item AND ticket = candidate.ticket))
              AND (:no_card IS NULL OR EXISTS (
@@ -129,8 +148,7 @@ fn select_matching_submissions(
         ":before": to_key(filter.before_ticket),
         ":is_pending_only": filter.is_pending_only,
         ":prefix": filter.id_prefix,
-        ":card": filter.card.map(|[card, _]| get_card_key(card)),
-        ":card_index": filter.card.map(|[_, card]| get_card_key(card)),
+        ":cards": filter.encode_card_keys(),
         ":no_card": filter.is_without_card.then_some(NO_CARD_KEY),
         ":item": filter.item.map(get_item_key),
         ":reversed_after": filter.reversed_after_height.map(to_key),
@@ -138,8 +156,7 @@ fn select_matching_submissions(
     };
     let sequence = filter.sequence.map(to_key);
     let parameters = [parameters, &named_params! {":sequence": sequence}[..usize::from(sequence.is_some())]].concat();
-    let mut tickets = select_twice(connection, &query, &*parameters)?;
-    tickets.dedup();
+    let tickets = select_twice(connection, &query, &*parameters)?;
     let select_submission = |ticket| {
         let submission = select_submissions(connection, "ticket = ?1", [ticket])?.pop();
         submission.ok_or_else(|| StorageFault::Corrupt(format!("submission {ticket} differs from its search index")))
@@ -154,7 +171,9 @@ fn select_unmatched_entries(
 ) -> Result<Vec<Submission>, StorageFault> {
     let candidates = match filter {
         SubmissionFilter { sequence: Some(_), .. } => "{orphan_sequences} WHERE sequence = :sequence",
-        SubmissionFilter { card: Some(_), .. } => "{orphan_keys} WHERE key IN (:card, :card_index)",
+        SubmissionFilter { card_keys: Some(_), .. } => {
+            "{orphan_keys} WHERE key IN (SELECT value FROM json_each(:cards))"
+        }
         SubmissionFilter { is_without_card: true, .. } => "{orphan_keys} WHERE key = :no_card",
         SubmissionFilter { item: Some(_), .. } => "{orphan_keys} WHERE key = :item",
         _ => "{orphan_entries}",
@@ -163,8 +182,9 @@ fn select_unmatched_entries(
         "SELECT DISTINCT ticket FROM (SELECT ticket FROM {candidates}) AS candidate
          WHERE ticket < :before
              AND (:sequence IS NULL OR ticket IN (SELECT ticket FROM {{orphan_sequences}} WHERE sequence = :sequence))
-             AND (:card IS NULL OR EXISTS (
-                 SELECT 1 FROM {{orphan_keys}} WHERE key IN (:card, :card_index) AND ticket = candidate.ticket))
+             AND (:cards IS NULL OR EXISTS (
+                 SELECT 1 FROM {{orphan_keys}} WHERE key IN (SELECT value FROM json_each(:cards))
+                 AND ticket = candidate.ticket))
              AND (:item IS NULL OR EXISTS (
                  SELECT 1 FROM {{orphan_keys}} WHERE key = :item AND ticket = candidate.ticket))
              AND (:no_card IS NULL OR EXISTS (
@@ -173,8 +193,7 @@ fn select_unmatched_entries(
     );
     let parameters = named_params! {
         ":before": filter.before_ticket.min(i64::MAX as u64),
-        ":card": filter.card.map(|[card, _]| get_card_key(card)),
-        ":card_index": filter.card.map(|[_, card]| get_card_key(card)),
+        ":cards": filter.encode_card_keys(),
         ":no_card": filter.is_without_card.then_some(NO_CARD_KEY),
         ":item": filter.item.map(get_item_key),
         ":sequence": filter.sequence.map(|sequence| sequence.min(i64::MAX as u64)),

@@ -27,6 +27,7 @@ pub fn insert_entry(
         id: None,
         request_hash: None,
         source: None,
+        context: Default::default(),
         entry,
         submitted_by: String::new(),
         submitted_unix_ms: unix_ms,

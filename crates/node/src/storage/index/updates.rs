@@ -2,11 +2,11 @@
 
 use rusqlite::Connection;
 use slotledger_core_api::{Commit, Ticket};
-use slotledger_ledger::Entry;
+use slotledger_ledger::Card;
 use slotledger_replica::{Position, Submission, SubmissionState};
 
 use super::effects::{Effects, UNMATCHED_TICKET, insert_effects, insert_reversal};
-use super::keys::{NO_CARD_KEY, has_goods_without_card, list_search_keys};
+use super::keys::{NO_CARD_KEY, get_card_key, get_household_key, has_goods_without_card, list_search_keys};
 use super::unmatched_entries::{self, list_target_keys};
 use crate::storage::error::StorageFault;
 use crate::storage::rows::{decode_submission, store_variable};
@@ -16,7 +16,7 @@ pub const HAS_CHANGED_SPELLINGS: &str = "has_changed_spellings";
 
 /// Makes a new submission searchable.
 pub fn index_submission(connection: &Connection, submission: &Submission) -> Result<(), StorageFault> {
-    insert_keys(connection, list_all_keys(connection, &submission.entry.decode())?, submission.ticket)
+    insert_keys(connection, list_all_keys(connection, submission)?, submission.ticket)
 }
 
 /// Records the effects and the reversals of this depot's entries in `commit`.
@@ -57,9 +57,12 @@ pub fn index_targets(connection: &Connection) -> Result<(), StorageFault> {
     Ok(())
 }
 
-pub fn list_all_keys(connection: &Connection, entry: &Entry) -> Result<Vec<i64>, StorageFault> {
+pub fn list_all_keys(connection: &Connection, submission: &Submission) -> Result<Vec<i64>, StorageFault> {
+    let entry = &submission.entry.decode();
     let mut keys = list_search_keys(entry);
     keys.extend(has_goods_without_card(&keys).then_some(NO_CARD_KEY));
+    let household = submission.context.household.filter(|&number| !keys.contains(&get_card_key(Card::Number(number))));
+    keys.extend(household.map(get_household_key));
     keys.extend(list_target_keys(connection, entry)?);
     Ok(keys)
 }

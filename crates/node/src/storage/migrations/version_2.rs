@@ -54,6 +54,7 @@ mod tests {
                 id: Some(ticket.to_string()),
                 request_hash: None,
                 source: None,
+                context: Default::default(),
                 entry: Entry::Reverse { sequence: ticket, reason: None, ignores_later_counts: false }.encode().unwrap(),
                 submitted_by: String::new(),
                 submitted_unix_ms: 0,

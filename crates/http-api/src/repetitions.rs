@@ -1,0 +1,28 @@
+//! The fields with which a client has the node look for an earlier record of the same event.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Makes the node ask before it accepts an entry that may repeat another.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RepetitionCheck {
+    /// The device's time when a person made the entry.
+    pub created_unix_ms: u64,
+    /// How long the entry has waited on the device since.
+    pub age_s: u32,
+    /// The height of the data that the person saw. The node asks about any later entry of the same kind and goods.
+    pub displayed_height: Option<u64>,
+}
+
+/// The entries that a person has said a request does not repeat.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct DistinctFrom {
+    /// Their ids.
+    pub ids: Vec<String>,
+    /// Their numbers.
+    pub sequences: Vec<u64>,
+    /// Whether the entries that the node lacks are included.
+    pub includes_unlisted: bool,
+}

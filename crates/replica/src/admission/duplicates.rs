@@ -1,0 +1,325 @@
+//! Decides whether a new entry may record an event that this depot has recorded already, and asks if so.
+//!
+//! Unlike a retry, such a repetition has an id of its own: a card is scanned on two phones, or two clerks book one truck.
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+
+use serde_json::json;
+use slotledger_http_api::{DistinctFrom, RepetitionCheck};
+use slotledger_ledger::{Answer, Card, CardNumber, Date, EntryKind, EntryRequest, ItemIndex, OccurredOn, Question};
+
+use super::attempt::{Draft, RepetitionDraft};
+use super::similarity::Event;
+use crate::records::{Candidate, RunningTime, Submission, SubmissionState};
+use crate::refusal::{AdmissionError, Refusal};
+use crate::replica::Replica;
+use crate::store::Store;
+use crate::view::View;
+
+/// An issue within this time before a scan of its household may be the same handover.
+const SHIFT_DURATION_MS: u64 = 8 * 3_600_000;
+/// Any other entry may be repeated by one with an equal quantity within this time.
+const VISIT_DURATION_MS: u64 = 30 * 60_000;
+/// An entry that has waited longer on its device may precede the cut-off of a count that is not submitted yet.
+const MAX_PRESENT_AGE_S: u32 = 20;
+const DAY_S: u32 = 86_400;
+/// A question lists this many entries with other quantities, and counts the rest.
+const MAX_LISTED_COUNT: usize = 3;
+
+/// The result of [`Replica::compare_request`].
+#[derive(Debug)]
+pub enum Finding {
+    /// The request is a new event.
+    New,
+    /// It is new, but its "now" is outdated, and this replaces it: a count may have seen the goods meanwhile.
+    Dated(OccurredOn),
+    /// Only a person can tell. The submission is the latest one that the question names.
+    Repetition(Question, Option<Box<Submission>>),
+}
+
+impl Replica {
+    /// Compares `request` with the depot's pending and recent entries.
+    pub fn compare_request<S: Store>(
+        &self,
+        view: &View,
+        store: &S,
+        request: &EntryRequest,
+        RepetitionDraft { check, distinct_from, running_time }: &RepetitionDraft,
+    ) -> Result<Finding, S::Error> {
+        let queued = &self.queue.list_queued_submissions(store)?;
+        let queued_requests = queued.iter().map(|submission| view.ledger.describe_entry(&submission.entry));
+        let pending_replacements = queued_requests.filter_map(|it| it.household.zip(it.new_card)).collect();
+        Comparison { view, queued, pending_replacements, check: *check, distinct_from, running_time: *running_time }
+            .compare_request(request, store)
+    }
+
+    /// Refuses `draft` if it may be a repetition. Otherwise returns it with the time at which its goods moved.
+    pub(super) fn check_repetition<'a, S: Store>(
+        &self,
+        view: &View,
+        store: &S,
+        draft: &'a Draft,
+    ) -> Result<Cow<'a, Draft>, AdmissionError<S::Error>> {
+        let Some(repetition) = &draft.repetition else { return Ok(Cow::Borrowed(draft)) };
+        match self.compare_request(view, store, &draft.request, repetition).map_err(AdmissionError::Store)? {
+            Finding::New => Ok(Cow::Borrowed(draft)),
+            Finding::Dated(occurred_on) => {
+                let request = EntryRequest { occurred_on: Some(occurred_on), ..draft.request.clone() };
+                Ok(Cow::Owned(Draft { request, ..draft.clone() }))
+            }
+            Finding::Repetition(question, submission) => Err(Refusal::Repetition(question, submission).into()),
+        }
+    }
+}
+
+struct Comparison<'a> {
+    view: &'a View,
+    /// The submissions that will execute before the request, in their order.
+    queued: &'a [Submission],
+    /// The old and the new card of each replacement among them.
+    pending_replacements: Vec<(Card, Card)>,
+    check: RepetitionCheck,
+    distinct_from: &'a DistinctFrom,
+    running_time: RunningTime,
+}
+
+impl Comparison<'_> {
+    fn compare_request<S: Store>(&self, request: &EntryRequest, store: &S) -> Result<Finding, S::Error> {
+        let ledger = &*self.view.ledger;
+        let event = Event::new(request, ledger.catalog());
+        let card = self.find_household(request).map(|number| ledger.get_card(number)).or(request.household);
+        let candidates = self.list_candidates(&event, card, store)?;
+        let requests = Vec::from_iter(candidates.iter().map(|it| ledger.describe_entry(&it.submission.entry)));
+        let events = Vec::from_iter(candidates.iter().zip(requests.iter().map(|it| Event::new(it, ledger.catalog()))));
+        let unanswered = || events.iter().filter(|(candidate, _)| !self.is_answered(&candidate.submission));
+        let matches =
+            Vec::from_iter(unanswered().filter(|(candidate, earlier)| self.may_repeat(&event, candidate, earlier)));
+        if let Some((latest, _)) = matches.first() {
+            return Ok(Finding::Repetition(
+                self.ask_about_matches(&event, &matches),
+                Some(latest.submission.clone().into()),
+            ));
+        }
+        if !self.distinct_from.includes_unlisted
+            && let Some(text) = self.describe_unlisted_entries(&event, card, &events, store)?
+        {
+            let distinct_from = DistinctFrom { includes_unlisted: true, ..self.distinct_from.clone() };
+            return Ok(Finding::Repetition(create_question(&event, text, &distinct_from), None));
+        }
+        // The goods of an issue leave after its verdict, and those of any other entry have moved when it is made.
+        let has_moved = request.occurred_on == Some(OccurredOn::Now) && !event.is_issue();
+        let is_unseen_count = |(candidate, earlier): &(&Candidate, Event)| {
+            earlier.request.kind == EntryKind::Count && event.may_share_goods(earlier) && self.is_unseen(candidate)
+        };
+        if has_moved && (self.check.age_s > MAX_PRESENT_AGE_S || unanswered().any(is_unseen_count)) {
+            let age_days = u16::try_from(self.check.age_s.div_ceil(DAY_S)).unwrap_or(u16::MAX);
+            let date = self.get_created_date().clamp(ledger.date().subtract_days(age_days), ledger.date());
+            return Ok(Finding::Dated(OccurredOn::Date(date)));
+        }
+        Ok(Finding::New)
+    }
+
+    fn is_answered(&self, submission: &Submission) -> bool {
+        submission.id.as_ref().is_some_and(|id| self.distinct_from.ids.contains(id))
+            || submission.get_sequence().is_some_and(|sequence| self.distinct_from.sequences.contains(&sequence))
+    }
+
+    /// Returns the household that `request` names, also by a card that a pending entry will give it.
+    fn find_household(&self, request: &EntryRequest) -> Option<CardNumber> {
+        let ledger = &self.view.ledger;
+        let card = (self.pending_replacements.iter().rev())
+            .fold(request.household?, |card, &(old_card, new_card)| if card == new_card { old_card } else { card });
+        ledger.find_household_number(card, request.issued_on)
+    }
+
+    /// Returns the entries with the same household, or with none, that stand and are not too old, newest first.
+    fn list_candidates<S: Store>(
+        &self,
+        event: &Event,
+        card: Option<Card>,
+        store: &S,
+    ) -> Result<Vec<Candidate>, S::Error> {
+        let ledger = &*self.view.ledger;
+        let household = self.find_household(event.request);
+        let is_same_household = |submission: &Submission| {
+            // A withdrawn card may have passed to another household since, so the recorded one has precedence.
+            let recorded = submission.context.household.filter(|_| submission.get_sequence().is_some());
+            let request = ledger.describe_entry(&submission.entry);
+            request.household.is_some() == card.is_some()
+                && recorded.or_else(|| self.find_household(&request)) == household
+        };
+        let pending = self.queued.iter().rev().filter(|it| it.id.is_some() && is_same_household(it));
+        let mut candidates =
+            Vec::from_iter(pending.map(|it| Candidate { submission: it.clone(), date: None, is_reversed: false }));
+        // The ledger itself rejects a second reversal or return.
+        if card.is_none() && !event.has_goods() {
+            return Ok(candidates);
+        }
+        // A device's date may be a day ahead of the ledger's.
+        let first_date = event.get_stated_date().unwrap_or_else(|| self.get_first_recent_date(event)).subtract_days(1);
+        store.visit_candidates(ledger, card, &mut |candidate| {
+            let SubmissionState::Committed(_, outcome) = &candidate.submission.state else {
+                return ControlFlow::Continue(());
+            };
+            if candidate.date < Some(first_date)
+                && !self.is_unseen(&candidate)
+                && !self.has_run_briefly(event, &candidate)
+            {
+                return ControlFlow::Break(());
+            }
+            if outcome.is_applied() && !candidate.is_reversed && is_same_household(&candidate.submission) {
+                candidates.push(candidate);
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok(candidates)
+    }
+
+    fn may_repeat(&self, event: &Event, candidate: &Candidate, earlier: &Event) -> bool {
+        if !event.resembles(earlier) {
+            return false;
+        }
+        let (is_household, is_equal) = (event.is_household_issue(), event.has_equal_line(earlier));
+        let is_same_date = match (event.get_stated_date(), earlier.get_stated_date()) {
+            // A page displays totals, in which a person cannot recognize a recent entry.
+            (None, None) => {
+                return self.is_unseen(candidate) || (is_household || is_equal) && self.is_recent(event, candidate);
+            }
+            (Some(date), Some(earlier_date)) => date == earlier_date,
+            (None, Some(earlier_date)) => [self.view.ledger.date(), self.get_created_date()].contains(&earlier_date),
+            (Some(date), None) => {
+                let booking_date = candidate.date.unwrap_or(self.view.ledger.date());
+                match candidate.submission.context.created_unix_ms {
+                    Some(unix_ms) => date == booking_date || date == self.get_date(unix_ms),
+                    // A program may have copied the row of a tally sheet on any later day.
+                    None => date == booking_date || date < booking_date && is_household && is_equal,
+                }
+            }
+        };
+        is_same_date && (is_household || is_equal || self.is_unseen(candidate))
+    }
+
+    /// Returns whether the author of the request cannot have seen the effect of `candidate`.
+    fn is_unseen(&self, candidate: &Candidate) -> bool {
+        match &candidate.submission.state {
+            SubmissionState::Committed(position, _) => {
+                self.check.displayed_height.is_some_and(|it| position.height > it)
+            }
+            _ => true,
+        }
+    }
+
+    /// Returns whether the node ran for less than the window between the commit of `candidate` and the making of `event`.
+    fn has_run_briefly(&self, event: &Event, candidate: &Candidate) -> bool {
+        let limit_ms = get_window_ms(event) + 1000 * u64::from(self.check.age_s);
+        let commit_ms = candidate.submission.context.commit_running_time_ms;
+        commit_ms.is_some_and(|commit_ms| self.running_time.now_ms.saturating_sub(commit_ms) < limit_ms)
+    }
+
+    fn is_recent(&self, event: &Event, candidate: &Candidate) -> bool {
+        let context = candidate.submission.context;
+        let Some(commit_ms) = context.commit_running_time_ms else {
+            return candidate.date >= Some(self.get_first_recent_date(event));
+        };
+        // The time for which the node was off counts only if the ledger and the devices agree that it has passed.
+        let has_device_time_passed =
+            |unix_ms| self.check.created_unix_ms.saturating_sub(unix_ms) >= get_window_ms(event);
+        let was_off_overnight = commit_ms < self.running_time.start_ms
+            && candidate.date < Some(self.view.ledger.date())
+            && context.created_unix_ms.is_some_and(has_device_time_passed);
+        self.has_run_briefly(event, candidate) && !was_off_overnight
+    }
+
+    /// Returns the first date on which an entry is recent if nothing but its date is known.
+    fn get_first_recent_date(&self, event: &Event) -> Date {
+        let date = self.view.ledger.date();
+        let max_age_days = u16::try_from(self.check.age_s / DAY_S + 1).unwrap_or(u16::MAX);
+        let start_date = self.get_date(self.check.created_unix_ms.saturating_sub(get_window_ms(event)));
+        start_date.clamp(date.subtract_days(max_age_days), date)
+    }
+
+    fn get_created_date(&self) -> Date {
+        self.get_date(self.check.created_unix_ms)
+    }
+
+    fn get_date(&self, unix_ms: u64) -> Date {
+        self.view.ledger.catalog().utc_offset.get_date(unix_ms)
+    }
+
+    /// Returns why an entry that is not among `events` may have recorded `event`.
+    fn describe_unlisted_entries<S: Store>(
+        &self,
+        event: &Event,
+        card: Option<Card>,
+        events: &[(&Candidate, Event)],
+        store: &S,
+    ) -> Result<Option<String>, S::Error> {
+        let (ledger, stated_date) = (&self.view.ledger, event.get_stated_date());
+        let first_date = stated_date.unwrap_or_else(|| self.get_first_recent_date(event));
+        if let Some(card) = card.filter(|_| event.is_issue() && stated_date.is_none()) {
+            // The state has each household's recent collections, so a gap does not question every scan.
+            let is_listed = |item: ItemIndex, date: Date| {
+                events.iter().any(|(candidate, earlier)| earlier.has_item(item) && candidate.date >= Some(date))
+            };
+            let unlisted = ledger.list_collections(card).into_iter().find(|&(item, collection)| {
+                let is_recent = collection.depot == self.view.depot && collection.date >= first_date;
+                is_recent && event.has_item(item) && !is_listed(item, collection.date)
+            });
+            return Ok(unlisted.and_then(|(item, collection)| {
+                let (name, date) =
+                    (ledger.catalog().get_item(item)?.get_name(), collection.date.format_day_and_month());
+                Some(format!(
+                    "This household has collected {name} here on {date}, in an entry that the depot's computer lacks."
+                ))
+            }));
+        }
+        let Some(end_date) = store.find_gap_end_date(ledger)?.filter(|_| event.has_goods()) else { return Ok(None) };
+        let is_unseen = |height| self.view.gaps.iter().any(|gap| gap.has_own_entries && gap.last_height > height);
+        Ok((end_date >= first_date || stated_date.is_none() && self.check.displayed_height.is_some_and(is_unseen)).then(|| {
+            format!(
+                "The depot's computer lacks entries up to {}, so this may be booked already. Restore an archive there to check.",
+                end_date.format_day_and_month()
+            )
+        }))
+    }
+
+    /// Returns the question whose answer accepts all `matches`. It names each one that has an equal quantity.
+    fn ask_about_matches(&self, event: &Event, matches: &[&(&Candidate, Event)]) -> Question {
+        let (ledger, mut distinct_from) = (&self.view.ledger, self.distinct_from.clone());
+        for (Candidate { submission, .. }, _) in matches {
+            match submission.get_sequence() {
+                Some(sequence) => distinct_from.sequences.push(sequence),
+                None => distinct_from.ids.extend(submission.id.clone()),
+            }
+        }
+        let (equal, other): (Vec<_>, Vec<_>) = matches.iter().partition(|(_, earlier)| event.has_equal_line(earlier));
+        let describe_match = |&(Candidate { submission, date, .. }, earlier): &&(&Candidate, Event)| {
+            let author = match submission.id {
+                Some(_) => Some(submission.submitted_by.clone()),
+                None => ledger.get_submitter(self.view.depot, &submission.entry),
+            };
+            let author = author.map(|name| format!(" by {name}")).unwrap_or_default();
+            let date = earlier.get_stated_date().or(*date).map(|date| format!(", on {}", date.format_day_and_month()));
+            let number = submission.get_sequence().map_or("not confirmed yet".into(), |it| format!("entry {it}"));
+            format!("Already entered{author}: {}{} ({number}).", earlier.describe_content(), date.unwrap_or_default())
+        };
+        let listed = equal.into_iter().chain(other.iter().copied().take(MAX_LISTED_COUNT));
+        let mut sentences = Vec::from_iter(listed.map(describe_match));
+        if other.len() > MAX_LISTED_COUNT {
+            sentences.push(format!("{} more entries have other quantities.", other.len() - MAX_LISTED_COUNT));
+        }
+        create_question(event, sentences.join(" "), &distinct_from)
+    }
+}
+
+fn get_window_ms(event: &Event) -> u64 {
+    if event.is_household_issue() { SHIFT_DURATION_MS } else { VISIT_DURATION_MS }
+}
+
+fn create_question(event: &Event, text: String, distinct_from: &DistinctFrom) -> Question {
+    let is_scan = event.is_household_issue() && event.get_stated_date().is_none();
+    let answer =
+        Answer::new(if is_scan { "Issue again" } else { "Submit it anyway" }, json!({"distinct_from": distinct_from}));
+    Question::new("repetition", format!("{text} This would be recorded as well."), vec![answer])
+}

@@ -1,0 +1,111 @@
+//! Whether two requests may record the same event, judged by their content alone.
+
+use slotledger_ledger::{Catalog, Date, EntryKind, EntryRequest, ItemIndex, LineRequest, LotCode, OccurredOn};
+
+/// One line of a request, whatever names and units it was written with.
+struct Goods {
+    item: ItemIndex,
+    quantity: Option<u64>,
+    lot: Option<LotCode>,
+}
+
+/// A request, prepared for comparisons.
+pub(super) struct Event<'a> {
+    pub request: &'a EntryRequest,
+    goods: Vec<Goods>,
+    catalog: &'a Catalog,
+}
+
+impl<'a> Event<'a> {
+    /// Omits the lines whose items `catalog` lacks.
+    pub fn new(request: &'a EntryRequest, catalog: &'a Catalog) -> Self {
+        let lines =
+            request.lines.iter().flatten().map(|LineRequest { item, quantity, lot, .. }| (item, Some(quantity), lot));
+        let lines = lines.chain(request.item.iter().map(|item| (item, request.quantity.as_ref(), &request.lot)));
+        let goods = lines.filter_map(|(name, quantity, lot)| {
+            let item = catalog.find_item(name)?;
+            let quantity = quantity.and_then(|quantity| quantity.to_base_units(catalog.get_item(item)?).ok());
+            Some(Goods { item, quantity, lot: lot.clone() })
+        });
+        Self { request, goods: goods.collect(), catalog }
+    }
+
+    pub fn is_issue(&self) -> bool {
+        matches!(self.request.kind, EntryKind::Issue | EntryKind::Basket | EntryKind::LateIssue)
+    }
+
+    pub fn is_household_issue(&self) -> bool {
+        self.is_issue() && self.request.household.is_some()
+    }
+
+    pub fn has_goods(&self) -> bool {
+        !self.goods.is_empty()
+    }
+
+    pub fn has_item(&self, item: ItemIndex) -> bool {
+        self.goods.iter().any(|goods| goods.item == item)
+    }
+
+    /// Returns the date on which the goods moved, if the request states it.
+    pub fn get_stated_date(&self) -> Option<Date> {
+        match self.request.occurred_on {
+            Some(OccurredOn::Date(date)) => Some(date),
+            _ => self.request.issued_on,
+        }
+    }
+
+    /// A line without a lot may be of any. So may a household's, which gets one ration whichever lot it is from.
+    pub fn may_share_goods(&self, other: &Self) -> bool {
+        let may_be_same_lot = |left: &Goods, right: &Goods| {
+            self.is_household_issue() || left.lot.is_none() || right.lot.is_none() || left.lot == right.lot
+        };
+        self.goods
+            .iter()
+            .any(|left| other.goods.iter().any(|right| left.item == right.item && may_be_same_lot(left, right)))
+    }
+
+    /// Returns whether both move the same quantity of some item. A count moves nothing.
+    pub fn has_equal_line(&self, other: &Self) -> bool {
+        let is_equal = |left: &Goods, right: &Goods| (left.item, left.quantity) == (right.item, right.quantity);
+        let mut moved_goods = self.goods.iter().filter(|goods| goods.quantity.is_some_and(|quantity| quantity > 0));
+        self.request.kind != EntryKind::Count
+            && moved_goods.any(|left| other.goods.iter().any(|right| is_equal(left, right)))
+    }
+
+    /// Returns whether both are of one kind of event, between the same parties, and of the same goods. The caller compares
+    /// their households.
+    pub fn resembles(&self, other: &Self) -> bool {
+        let (left, right) = (self.request, other.request);
+        if self.has_goods() && other.has_goods() && !self.may_share_goods(other) {
+            return false;
+        }
+        // A depot's truck may have been booked as a supplier's.
+        if let (EntryKind::Receive, EntryKind::Confirm) | (EntryKind::Confirm, EntryKind::Receive) =
+            (left.kind, right.kind)
+        {
+            return self.has_equal_line(other);
+        }
+        let find_recipient = |request: &EntryRequest| self.catalog.find_recipient(request.recipient.as_deref()?);
+        (left.kind == right.kind || self.is_issue() && other.is_issue())
+            && find_recipient(left) == find_recipient(right)
+            && (left.counterparty, left.target_sequence) == (right.counterparty, right.target_sequence)
+            && left.waybill.zip(right.waybill).is_none_or(|(left, right)| left == right)
+    }
+
+    /// Returns the subject and the goods, in a clerk's words.
+    pub fn describe_content(&self) -> String {
+        let request = self.request;
+        let subject = match (request.household, &request.recipient) {
+            (Some(card), _) if self.is_issue() => format!("card {card}"),
+            (_, Some(recipient)) => recipient.clone(),
+            _ => request.kind.to_string().replace('_', " "),
+        };
+        let goods = self.goods.iter().filter_map(|Goods { item, quantity, lot }| {
+            let item = self.catalog.get_item(*item)?;
+            let quantity = quantity.map(|quantity| item.format_quantity(quantity) + " ").unwrap_or_default();
+            let lot = lot.as_ref().map(|lot| format!(" (lot {lot})")).unwrap_or_default();
+            Some(format!("{quantity}{}{lot}", item.get_name()))
+        });
+        Vec::from_iter([subject].into_iter().chain(goods)).join(", ")
+    }
+}

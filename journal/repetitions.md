@@ -1,0 +1,60 @@
+# Who decides what is a repetition
+
+## Problem
+
+A card is scanned on two phones, or two clerks book one truck. The ids differ, so the retry logic cannot help. Release 0.3.0
+decided this in the browser: 435 lines searched the node, compared wall-clock times, and sent `checked_id` so that the node
+could refuse an outdated check. Three known issues and five faults of the field test came from that split:
+
+- The browser had three clocks and could trust none. A restart with a clock step hid an issue.
+- It searched by card, and cannot list a card that another depot gave out and withdrew.
+- It let the ledger's refusal win over the earlier issue, so a basket of the whole allowance showed a red "Collected".
+
+## Decision
+
+The node compares, at admission and under the lock that assigns tickets (`admission/duplicates.rs`), and answers with an ordinary
+question. It does so only on request, since a program may well send equal entries. A scan now takes two requests before it is on
+the node's disk, a prediction and the submission. It took five in four round trips.
+
+Each submission stores its household, the device's time, and the node's running time at its commit.
+
+## Options
+
+**Which clock.**
+
+| Option | Restart with a clock or date jump | Node off overnight, daily or weekly rations |
+|---|---|---|
+| The node's wall clock (0.3.0) | Misses the repetition | No question |
+| Running time alone, as designed | Asks | Asks at every scan. A node that runs 6 hours a week has last week's issues in its window. |
+| Running time, and one question per start | Asks | One question per device and morning |
+| Running time; time off counts if the ledger's date and the devices' clocks both show it | Asks, unless the devices jump too | No question |
+
+The last was chosen. A clerk who must press "Issue again" at each scan stops reading the card. What remains is a restart in which
+every clock jumps, which nothing but a person can tell from a night. Without a restart the node trusts only its own counter, so a
+clock that stood still gives a question.
+
+The time is taken at the commit, not at the acceptance. The first draft took it at the acceptance, and then needed a field for a scan
+that had waited on an issue which was pending for nine hours.
+
+**The household.** Its key is its first card, which no replacement or undoing changes. The state points from a withdrawn card to the
+household but not back, so the node must record the key when it accepts an entry. A table of all depots' replacements would miss those in a gap.
+
+**Gaps.** The state keeps every household's recent collections, also of items without a limit. The browser could see only the limited
+ones, and therefore questioned every scan of any other item after a gap. The node asks only about a household whose collection no entry explains.
+
+**A stale "now".** A receipt that waits on a phone says "now" when it arrives, possibly after a count that saw its goods. The first plan was a
+question of its own. It could not answer per item, so the node instead replaces "now" by the day on which the entry was made, and the count
+rules ask. A first version did so only behind a count, and missed a count whose sheet was open but not submitted. Any wait of over 20 s now does it.
+
+**The browser's copy of the rules** for entries that are still in its own queue is gone. A second equal entry that is typed without a
+connection is now questioned when it reaches the node, not when it is typed.
+
+## Paper
+
+The sheet told clerks to circle a row whose card was also scanned, and supervisors skipped those rows. If the scan was later refused, the
+handover was never booked. Now every row is entered. A row that matches a pending scan waits in the queue, and is sent if that scan is refused.
+
+## Marking a late issue over the allowance
+
+Reports do not execute blocks, and the state forgets old periods, so the fact must be recorded at execution. A movement with the excess as its
+quantity would have changed every sum over movements, in six reports and in users' programs. The marker has quantity 0, and the API lists it apart.
