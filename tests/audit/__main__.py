@@ -13,6 +13,7 @@ from .local_run import FAULT_LOG_FILE, RECORD_FILE, LocalCluster
 from .mutations import check_mutations
 from .provision import provision_cluster
 from .recorder import Load, record_cluster
+from .upgrade_run import UpgradedCluster
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -40,6 +41,9 @@ def create_parser() -> argparse.ArgumentParser:
     check.add_argument("--faults", type=Path, required=True, help="JSON lines with kind, nodes, start_s and end_s")
     local = commands.add_parser("local", parents=[cluster, load], help="record and check a cluster on this machine")
     local.add_argument("--nodes", type=int, default=31)
+    local.add_argument(
+        "--upgrade-from", type=Path, metavar="PROGRAM", help="upgrade from it instead of injecting faults"
+    )
     return parser
 
 
@@ -57,9 +61,13 @@ def run_command(arguments: argparse.Namespace) -> bool:
         return check_history(read_history(arguments.genesis, arguments.record, arguments.faults))
     output = arguments.output.resolve()
     if arguments.command == "local":
-        asyncio.run(LocalCluster(arguments.program, output, arguments.nodes, get_load(arguments)).record_run())
+        parameters = (arguments.program, output, arguments.nodes, get_load(arguments))
+        old_program = arguments.upgrade_from
+        asyncio.run(
+            (UpgradedCluster(old_program, *parameters) if old_program else LocalCluster(*parameters)).record_run()
+        )
         history = read_history(output / "genesis.json", output / RECORD_FILE, output / FAULT_LOG_FILE)
-        return check_history(history) and check_mutations(history)
+        return check_history(history) and (old_program is not None or check_mutations(history))
     if arguments.command == "provision":
         medium_addresses = [arguments.medium_address] * len(arguments.node_addresses)
         provision_cluster(arguments.program, output, arguments.node_addresses, medium_addresses)

@@ -22,6 +22,7 @@ CHECKS: list[Check] = [
     submission_checks.check_submission_durability,
     submission_checks.check_unknown_replies,
     submission_checks.check_completion,
+    submission_checks.check_questions,
     submission_checks.check_refusals,
     timing_checks.check_deadline,
     timing_checks.check_admission,
@@ -44,6 +45,8 @@ def check_history(history: History) -> bool:
     kinds = sorted({kind for kind, _ in outcomes})
     counts = (f"{kind} {outcomes[kind, 'applied']}/{outcomes[kind, 'rejected']}" for kind in kinds)
     print(f"applied/rejected: {', '.join(counts)}")
+    versions = (exchanges[-1].reply.get("rule_version", 1) for exchanges in history.statuses.values() if exchanges)
+    print(f"final rule versions: {dict(Counter(versions))}")
     is_passing = True
     for check in CHECKS:
         observations = list(check(history))

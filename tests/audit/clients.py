@@ -87,6 +87,12 @@ async def wait_after_refusal(exchange: Exchange) -> bool:
     return True
 
 
+def find_negative_answer(exchange: Exchange, request: Json) -> Json | None:
+    """Return the fields that answer the question of `exchange` with no, unless `request` has them already."""
+    answers = (answer["fields"] for answer in (exchange.get_question() or {}).get("answers", []))
+    return next((fields for fields in answers if not any(fields.values()) and request | fields != request), None)
+
+
 class DepotClient(Client):
     """Submits one depot's entries in order, and follows each to its final status."""
 
@@ -98,7 +104,10 @@ class DepotClient(Client):
         self.first_tried_heights: dict[str, int] = {}
 
     async def submit_entry(self, request: Json) -> Exchange:
-        """Repeat the POST until it is answered. Each try after the first has `first_tried_height`."""
+        """Repeat the POST until it is answered. Each try after the first has `first_tried_height`.
+
+        Every question is answered with no: the client holds no unbooked document, and no count has seen its goods.
+        """
         async with self.submit_lock:
             while True:
                 is_retry = request["id"] in self.first_tried_heights
@@ -107,6 +116,8 @@ class DepotClient(Client):
                 exchange = await self.call_node(self.node, ENTRIES_PATH, {}, body)
                 if exchange.status == 428 and not is_retry:
                     self.first_tried_heights[request["id"]] = int(exchange.headers["slotledger-height"])
+                elif answer := find_negative_answer(exchange, request):
+                    request = request | answer
                 elif not await wait_after_refusal(exchange):
                     return exchange
 

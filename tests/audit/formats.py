@@ -16,7 +16,7 @@ ENTRIES_PATH = "/v1/entries"
 COMMITTEE_CHANGES_PATH = "/v1/committee/changes"
 CONTENT_FIELDS = (
     *("kind", "item", "quantity", "lines", "lot", "expires_on", "household", "recipient", "new_card", "issued_on"),
-    *("counterparty", "waybill", "reference", "loss_reason", "target_sequence"),
+    *("counterparty", "waybill", "reference", "loss_reason", "target_sequence", "occurred_on", "supplier"),
 )
 
 
@@ -51,6 +51,9 @@ class Exchange:
     def is_unanswered(self) -> bool:
         """Return whether a POST may have been accepted although no reply says so."""
         return self.status in (None, 504)
+
+    def get_question(self) -> Json | None:
+        return self.reply.get("question") if self.status == 422 else None
 
     def get_node_height(self) -> int | None:
         """Return the height that a successful reply reports for the node."""

@@ -11,7 +11,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from .formats import Fault, FaultKind, write_faults
+from .formats import Fault, FaultKind, read_endpoints, write_faults
 from .provision import get_node_directory, provision_cluster
 from .recorder import LOAD_STARTED_LINE, Load
 from .relay import Relay
@@ -20,6 +20,7 @@ HOST = "127.0.0.1"
 FAULT_KINDS: list[FaultKind] = ["crash", "pause", "cut_off", "wipe", "rollback"]
 RECORD_FILE = "record.jsonl.gz"
 FAULT_LOG_FILE = "faults.jsonl"
+ARCHIVE_FILE = "ledger.archive"
 
 
 def find_free_ports(socket_kinds: list[socket.SocketKind]) -> list[int]:
@@ -54,7 +55,7 @@ class LocalCluster:
             recorder = subprocess.Popen(
                 [
                     *(sys.executable, "-m", "audit", "record", f"--output={self.output_directory / RECORD_FILE}"),
-                    f"--program={self.program}",
+                    f"--program={self.get_officers_program()}",
                     f"--manifest={self.output_directory / 'cluster.json'}",
                     *(f"--{name.replace('_', '-')}={value}" for name, value in vars(self.load).items()),
                 ],
@@ -67,6 +68,7 @@ class LocalCluster:
             if await asyncio.to_thread(recorder.wait) != 0:
                 raise RuntimeError(f"the recorder exited with code {recorder.returncode}")
             write_faults(self.output_directory / FAULT_LOG_FILE, self.faults)
+            await asyncio.to_thread(self.check_final_state)
         finally:
             for name in self.processes:
                 self.kill_process(name)
@@ -83,14 +85,35 @@ class LocalCluster:
             self.relays[node] = Relay((HOST, medium_port))
             radio_addresses[node] = await self.relays[node].start_listening()
         provision_cluster(
-            self.program, self.output_directory, [f"{HOST}:{port}" for port in node_ports], radio_addresses
+            self.get_program("medium"),
+            self.output_directory,
+            [f"{HOST}:{port}" for port in node_ports],
+            radio_addresses,
         )
         for node in range(self.node_count):
             self.start_node(node)
 
+    def get_program(self, process_name: str) -> Path:
+        return self.program
+
+    def get_officers_program(self) -> Path:
+        return self.program
+
+    def check_final_state(self) -> None:
+        """Export an archive, which executes every block again, and verify it."""
+        node, directory = read_endpoints(self.output_directory / "cluster.json")[0], self.output_directory
+        connection = ["--url", node.url, "--token", node.token, "--state-dir", str(directory)]
+        for arguments in (
+            ["export", "archive", str(directory / ARCHIVE_FILE), *connection],
+            ["verify", str(directory / ARCHIVE_FILE), "--genesis", str(directory / "genesis.json")],
+        ):
+            subprocess.run([self.program, *arguments], check=True)
+
     def start_process(self, name: str, command: str, config_path: Path) -> None:
         with (self.output_directory / f"{name}.log").open("ab") as log_file:
-            self.processes[name] = subprocess.Popen([self.program, command, "--config", config_path], stderr=log_file)
+            self.processes[name] = subprocess.Popen(
+                [self.get_program(name), command, "--config", config_path], stderr=log_file
+            )
 
     def start_node(self, node: int) -> None:
         self.start_process(f"node-{node}", "node", get_node_directory(self.output_directory, node) / "node.toml")

@@ -1,7 +1,8 @@
 """The rules of docs/ledger.md that the workload reaches within the first ration period, written apart from the product.
 
 It relies on the workload's restrictions: no count or lot-tracked item is reversed, a lot expires only by a correction
-of its date, and late issues and card replacements follow the officers' operations.
+of its date, each count is of the present stock, a dated document precedes every count, and late issues and card
+replacements follow the officers' operations.
 """
 
 from collections import Counter
@@ -10,7 +11,7 @@ from typing import TypeVar
 
 from .formats import Json
 from .history import SYSTEM_KINDS
-from .workload import EXPIRED_DATE, LOT_GOODS, REGISTERED_CARDS
+from .workload import EXPIRED_DATE, LOT_GOODS, REGISTERED_CARDS, is_reversal_counted
 
 Key = TypeVar("Key")
 
@@ -55,8 +56,8 @@ class ModelLedger:
         # These two are indexed by depot and sequence number.
         self.waybills: dict[tuple[int, int], Waybill] = {}
         self.reversible_effects: dict[tuple[int, int], Effect] = {}
-        # The sequence number of the last count that found a difference, by depot and item.
-        self.correction_sequences: dict[tuple[int, str], int] = {}
+        # The sequence number of the last count, by depot and item.
+        self.count_sequences: dict[tuple[int, str], int] = {}
         # A household is named by its first card.
         self.households = {card: card for card in REGISTERED_CARDS}
         self.replaced_cards: set[int] = set()
@@ -87,12 +88,14 @@ class ModelLedger:
             case "flag":
                 is_first = self.flags.setdefault((depot, entry["household"]), position) == position
                 return Effect() if is_first else None
+            case "receive" | "write_off" if "occurred_on" in entry and (depot, entry["item"]) in self.count_sequences:
+                # The count has already reflected it, so the stock neither changes nor has to suffice.
+                return Effect()
             case "receive":
                 return self.execute_receive(entry)
             case "count":
-                if difference := entry["quantity"] - self.stock[depot, entry["item"]]:
-                    self.correction_sequences[depot, entry["item"]] = position[1]
-                return Effect(Counter({entry["item"]: difference}))
+                self.count_sequences[depot, entry["item"]] = position[1]
+                return Effect(Counter({entry["item"]: entry["quantity"] - self.stock[depot, entry["item"]]}))
             case "correct_expiry":
                 return self.execute_correct_expiry(entry)
             case "issue" | "basket" | "late_issue" | "transfer" | "write_off":
@@ -179,8 +182,10 @@ class ModelLedger:
             return None
         effect = Effect(negate_counts(original.stock), negate_counts(original.usage))
         is_waybill_used = target in self.waybills and self.waybills[target].remainder != effect.stock
-        is_counted = any(self.correction_sequences.get((target[0], item), 0) > target[1] for item in effect.stock)
-        if is_waybill_used or is_counted or not self.has_stock_for(entry["depot"], effect):
+        is_covered = any(self.count_sequences.get((target[0], item), 0) > target[1] for item in effect.stock)
+        if is_covered and is_reversal_counted(entry):
+            effect.stock.clear()
+        if is_waybill_used or not self.has_stock_for(entry["depot"], effect):
             return None
         self.waybills.pop(target, None)
         del self.reversible_effects[target]

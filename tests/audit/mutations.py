@@ -186,6 +186,26 @@ def omit_retry_after(history: History) -> None:
     del next(each for each in history.exchanges if each.status == 503).headers["retry-after"]
 
 
+def find_first_question(history: History) -> Exchange:
+    first_posts = (submission.exchanges[0] for submission in history.submissions.values())
+    return next(
+        post for post in first_posts if post.get_question() and post.sent_s > history.statuses[post.node][0].received_s
+    )
+
+
+@register_mutation(submission_checks.check_questions)
+def accept_count_without_statement(history: History) -> None:
+    post = find_first_question(history)
+    post.status, post.reply = 202, {"status": "pending"}
+    history.statuses[post.node][0].reply["rule_version"] = 4
+
+
+@register_mutation(submission_checks.check_questions)
+def ask_about_an_issue(history: History) -> None:
+    post = next(post for post in history.posts if post.is_success() and post.body and post.body["kind"] == "issue")
+    post.status, post.reply = 422, find_first_question(history).reply
+
+
 @register_mutation(timing_checks.check_deadline)
 def delay_commits(history: History) -> None:
     history.faults.clear()

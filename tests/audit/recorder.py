@@ -48,8 +48,9 @@ class Recorder:
         await self.run_phase("start", map(self.wait_until_ready, self.nodes))
         readers = [self.read_randomly(Client(f"reader-{index}", self.transport)) for index in range(READER_COUNT)]
         background_tasks = [asyncio.create_task(job) for job in [*readers, *map(self.monitor_node, self.nodes)]]
+        background_tasks.append(asyncio.create_task(self.enable_stated_facts()))
         background_tasks.append(asyncio.create_task(self.enable_all_kinds(program, officer_key)))
-        if await self.has_rule_version_2():
+        if await self.has_rule_version(2):
             await self.wait_for_tasks("operations", background_tasks[-1:])
         print(LOAD_STARTED_LINE, flush=True)
         await self.wait_for_tasks("drain", await self.generate_load())
@@ -76,22 +77,28 @@ class Recorder:
     async def wait_until_ready(self, node: Endpoint) -> None:
         await self.depots[node.index].call_until_answered(node, "/v1/balances", {"depot": node.index})
 
-    async def has_rule_version_2(self) -> bool:
-        """Return whether every node reports rule version 2 or later. Release 0.1.0 reports none."""
+    async def has_rule_version(self, version: int) -> bool:
+        """Return whether every node reports rule `version` or later. Release 0.1.0 reports none."""
         client = Client("officers", self.transport)
         for node in self.nodes:
-            if (await client.call_node(node, "/v1/status", {})).reply.get("rule_version", 1) < 2:
+            if (await client.call_node(node, "/v1/status", {})).reply.get("rule_version", 1) < version:
                 return False
         return True
 
-    async def enable_all_kinds(self, program: Path, officer_key: Path) -> None:
-        """Wait for the end of an upgrade, and run the operations that the later entry kinds need."""
-        while not await self.has_rule_version_2():
+    async def wait_for_rule_version(self, version: int) -> None:
+        while not await self.has_rule_version(version):
             await asyncio.sleep(MONITOR_INTERVAL_S)
+
+    async def enable_all_kinds(self, program: Path, officer_key: Path) -> None:
+        """Wait until the ledger has the later entry kinds, and run the operations that those need."""
+        await self.wait_for_rule_version(2)
         await run_operations(program, officer_key, self.nodes[0])
         status = await Client("officers", self.transport).call_until_answered(self.nodes[0], "/v1/status", {})
         self.workload.ledger_date = status.reply["date"]
-        self.workload.has_rule_version_3 = status.reply["rule_version"] >= 3
+
+    async def enable_stated_facts(self) -> None:
+        await self.wait_for_rule_version(4)
+        self.workload.has_rule_version_4 = True
 
     async def generate_load(self) -> list[asyncio.Task[None]]:
         start_s, tasks = self.transport.get_time_s(), []
@@ -109,10 +116,11 @@ class Recorder:
 
     async def run_submission(self, depot: DepotClient, request: Json) -> None:
         """Commit `request`, sometimes with a concurrent repetition, and sometimes followed by invalid variants."""
+        has_rule_version_4 = self.workload.has_rule_version_4
         repetition_count = 2 if self.generator.random() < REPEAT_PROBABILITY else 1
         replies = await asyncio.gather(*(depot.commit_entry(request) for _ in range(repetition_count)))
         if replies[0].get("status") == "committed":
-            self.workload.record_commit(depot.node.index, request, replies[0]["sequence"])
+            self.workload.record_commit(depot.node.index, request, replies[0]["sequence"], has_rule_version_4)
         if "quantity" in request and self.generator.random() < INVALID_REQUEST_PROBABILITY:
             other_content = request | {"quantity": request["quantity"] + 1000}
             await depot.call_node(depot.node, ENTRIES_PATH, {}, other_content)

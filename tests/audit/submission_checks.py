@@ -97,6 +97,22 @@ def check_completion(history: History) -> Observations:
         yield height >= highest_height, f"node {node} ended at height {height}, expected >= {highest_height}"
 
 
+def check_questions(history: History) -> Observations:
+    """Under rule version 4 a count without its statement is asked for it, and no other request meets a question."""
+    for submission in history.submissions.values():
+        posts = [each for each in submission.exchanges if each.body is not None]
+        for post in posts:
+            assert post.body is not None
+            lacks_statement = post.body["kind"] == "count" and "has_unbooked_documents" not in post.body
+            if question := post.get_question():
+                is_due = lacks_statement and question["code"] == "unbooked_documents"
+                yield is_due, f"{post.describe_request()}: asked {question}"
+            elif post is posts[0] and lacks_statement and post.is_success():
+                statuses = (each for each in history.statuses[post.node] if each.received_s < post.sent_s)
+                is_due = any(each.reply.get("rule_version", 1) >= 4 for each in statuses)
+                yield not is_due, f"{post.describe_request()}: accepted without a question"
+
+
 def get_allowed_read_statuses(read: Exchange) -> set[int]:
     if read.path.startswith("/v1/blocks/"):
         return {200, 410, 503}
@@ -122,6 +138,8 @@ def get_allowed_post_statuses(history: History, post: Exchange) -> set[int]:
         for fault in history.faults
     )
     statuses = {200, 202, 429, 503} | ({428} if may_need_height else set()) | ({504} if is_disk_blocked else set())
+    # `check_questions` judges whether the question is due.
+    statuses |= {422} if post.get_question() else set()
     if is_disk_lost:
         return statuses | {409}
     return statuses if submission.content == get_content(post.body) else {409, 503}

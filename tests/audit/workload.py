@@ -20,6 +20,7 @@ KIND_WEIGHTS = BASIC_WEIGHTS | {
     "supply": 8,
     "reverse": 4,
     "reverse_counted": 2,
+    "late_document": 2,
     "late_issue": 2,
     "return": 2,
     "flag": 1,
@@ -27,13 +28,20 @@ KIND_WEIGHTS = BASIC_WEIGHTS | {
     "replace_card": 1,
 }
 ITEM_WEIGHTS = {"rice": 6, "diesel": 3, "paracetamol": 1}
-# No entry of these items is late. Only the issues of the first are reversed, and only under rule version 3.
+# Only this item is counted. Its late documents and reversals start with rule version 4.
 COUNTED_ITEM = "soap"
 LOT_GOODS = {"item": "amoxicillin", "lot": "AX-7"}
 EXPIRED_DATE = "2020-01-31"
+# It precedes every count.
+LATE_DOCUMENT_DATE = "2021-06-30"
 EXPIRY_DATES = ("2098-01-31", "2099-07-31", EXPIRED_DATE)
 REVERSED_KINDS = ("issue", "basket", "late_issue", "receive", "transfer", "write_off")
 TARGET_COUNT = 20
+
+
+def is_reversal_counted(entry: Json) -> bool:
+    """Return whether the goods of a reversal went back before the last count. No block shows a client's answer."""
+    return bool(entry["target_sequence"] % 2)
 
 
 def choose_weighted(weights: dict[str, int], generator: random.Random) -> str:
@@ -64,14 +72,17 @@ class Workload:
         self.generator = generator
         # Set once rule version 2 and the officers' operations are in force. Until then only `BASIC_WEIGHTS` apply.
         self.ledger_date: str | None = None
-        self.has_rule_version_3 = False
+        self.has_rule_version_4 = False
+        self.counting_depots: set[int] = set()
         self.cards = list(SHARED_CARDS)
         self.targets: dict[int, deque[int]] = defaultdict(lambda: deque(maxlen=TARGET_COUNT))
         self.counted_targets: dict[int, deque[int]] = defaultdict(lambda: deque(maxlen=TARGET_COUNT))
         self.waybills: dict[int, list[tuple[int, int, Json]]] = defaultdict(list)
 
-    def record_commit(self, depot: int, entry: Json, sequence: int) -> None:
-        if entry["kind"] == "issue" and entry["item"] == COUNTED_ITEM and self.has_rule_version_3:
+    def record_commit(self, depot: int, entry: Json, sequence: int, was_sent_under_version_4: bool) -> None:
+        if entry["kind"] == "count" and was_sent_under_version_4:
+            self.counting_depots.add(depot)
+        if entry["kind"] == "issue" and entry["item"] == COUNTED_ITEM and was_sent_under_version_4:
             self.counted_targets[depot].append(sequence)
         if entry["kind"] in REVERSED_KINDS and entry.get("item") not in (COUNTED_ITEM, LOT_GOODS["item"]):
             self.targets[depot].append(sequence)
@@ -115,6 +126,8 @@ class Workload:
                 return {"household": self.choose_card(), "lines": self.choose_lines(10)}
             case "receive" if generator.random() < 0.3:
                 return LOT_GOODS | {"quantity": generator.randint(1, 200), "expires_on": EXPIRY_DATES[0]}
+            case "receive" if self.has_rule_version_4:
+                return self.choose_goods(200) | {"supplier": "WFP", "reference": f"GRN-{generator.randrange(100)}"}
             case "receive" | "write_off":
                 return self.choose_goods(200)
             case "transfer":
@@ -124,7 +137,13 @@ class Workload:
             case "confirm" | "return":
                 return self.create_waybill_fields(depot, kind)
             case "count":
-                return {"item": COUNTED_ITEM, "quantity": generator.randint(1, 600)}
+                # A count without the statement meets the question.
+                is_stated = self.has_rule_version_4 and generator.random() < 0.5
+                statement = {"has_unbooked_documents": generator.random() < 0.5} if is_stated else {}
+                return {"item": COUNTED_ITEM, "quantity": generator.randint(1, 600)} | statement
+            case "late_document" if depot in self.counting_depots:
+                goods = {"item": COUNTED_ITEM, "quantity": generator.randint(1, 900), "occurred_on": LATE_DOCUMENT_DATE}
+                return goods | {"kind": generator.choice(["receive", "write_off"])}
             case "late_issue":
                 return self.choose_goods(10) | {"household": self.choose_card(), "issued_on": self.ledger_date}
             case "correct_expiry":
@@ -135,10 +154,13 @@ class Workload:
                 return {"household": card, "new_card": self.cards[-1]}
             case "flag":
                 return {"household": self.choose_card()}
-            case "supply":
+            case "supply" | "late_document":
                 return None
         targets = (self.counted_targets if kind == "reverse_counted" else self.targets)[depot]
-        return {"kind": "reverse", "target_sequence": generator.choice(targets)} if targets else None
+        if not targets:
+            return None
+        reversal: Json = {"kind": "reverse", "target_sequence": generator.choice(targets)}
+        return reversal | ({"is_counted": is_reversal_counted(reversal)} if kind == "reverse_counted" else {})
 
     def create_waybill_fields(self, depot: int, kind: str) -> Json | None:
         """Return the fields of a `confirm` or `return` of one of `depot`'s last waybills, which may be closed."""
