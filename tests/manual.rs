@@ -80,9 +80,13 @@ impl Deployment {
         Some(config.tokens.into_iter().max_by_key(|token| token.role)?.token)
     }
 
-    fn connect_when_ready(&self, machine: &str) -> Client {
+    fn connect(&self, machine: &str) -> Client {
         let url = format!("http://{}", self.get_listen_address(machine));
-        let client = Client::new(&url, &self.get_token(machine).unwrap()).unwrap();
+        Client::new(&url, &self.get_token(machine).unwrap()).unwrap()
+    }
+
+    fn connect_when_ready(&self, machine: &str) -> Client {
+        let client = self.connect(machine);
         wait_until_ready(&client);
         client
     }
@@ -214,6 +218,18 @@ fn every_procedure_of_the_manual_runs() {
     wait_until("the stall is logged", || read_log()[log_bytes..].contains("commits have stalled").then_some(()));
     let height = client.get_status().unwrap().height;
     fs::write(deployment.get_path("height"), height.to_string()).unwrap();
+    // The node waits until it has heard Mill Road.
+    deployment.run_script(mill_road, "systemctl start slotledger");
+    assert!(deployment.run_block(&[lakeside], "resume_height").contains("ready at height"));
+
+    // Lakeside loses its disk again, while Riverside is off.
+    deployment.connect_when_ready(mill_road);
+    deployment.run_script(NEW_MACHINE, "systemctl stop slotledger");
+    deployment.run_script(lakeside, "systemctl stop slotledger; rm /var/lib/slotledger/*");
+    wait_until("the ledger stalls", || client.get_status().ok().filter(|status| !status.is_ready()));
+    let heights = [hilltop, mill_road].map(|machine| deployment.connect(machine).get_status().unwrap().height);
+    fs::write(deployment.get_path("height"), heights[0].max(heights[1]).to_string()).unwrap();
+    deployment.run_block(&[lakeside], "options.absent = ");
     assert!(deployment.run_block(&[lakeside], "resume_height").contains("ready at height"));
     for expected in [r#""message":"leader changed","leader":"#, r#""reason":"First""#, r#""replaced_depots":"[3]""#] {
         assert!(read_log().contains(expected), "the log lacks {expected}");

@@ -7,16 +7,21 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Output;
 use std::thread;
+use std::time::Duration;
 
 use fixture::{
-    BackgroundProcess, commit_entry, create_command, expect_failure, expect_success, get_stock, wait_until,
+    BackgroundProcess, PROGRAM, commit_entry, create_command, expect_failure, expect_success, get_stock, wait_until,
     wait_until_ready,
 };
 use serde_json::{Value, json};
 use slotledger_ceremony::files::read_json;
 use slotledger_client::Client;
-use slotledger_cluster::Manifest;
+use slotledger_cluster::{Cluster, ClusterDirectory, ClusterOptions, Manifest};
+use slotledger_http_api::NodeStatus;
 use tempfile::TempDir;
+
+/// Nodes with a trusted disk commit well within this time of their start.
+const MAX_RESUMPTION_TIME: Duration = Duration::from_secs(30);
 
 /// A running copy of a directory in `tests/data`.
 struct UpgradedCluster {
@@ -39,15 +44,20 @@ fn copy_private_files(source: &Path, destination: &Path) {
     }
 }
 
+fn copy_fixture(name: &str) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    copy_private_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data").join(name), directory.path());
+    directory
+}
+
 impl UpgradedCluster {
     fn start(name: &str) -> Self {
         Self::start_without(name, &[])
     }
 
     fn start_without(name: &str, omitted_files: &[&str]) -> Self {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = copy_fixture(name);
         let path = directory.path();
-        copy_private_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data").join(name), path);
         omitted_files.iter().for_each(|file| fs::remove_file(path.join(file)).unwrap());
         let arguments = ["cluster", "up", "--data-dir", ".", "--base-port", "0"];
         let process = BackgroundProcess::start(create_command(path).args(arguments));
@@ -59,6 +69,15 @@ impl UpgradedCluster {
         let node = &self.manifest.nodes[index];
         let client = Client::new(&node.url, &node.token).unwrap();
         wait_until_ready(&client);
+        client
+    }
+
+    fn wait_for_latest_rules(&self) -> Client {
+        let client = self.get_ready_client(0);
+        wait_until("the ledger runs the latest rules", || {
+            let status = json!(client.get_status().ok()?);
+            (status["rule_version"] == status["max_rule_version"]).then_some(())
+        });
         client
     }
 
@@ -204,24 +223,84 @@ fn assert_contains(actual: &Value, expected: &Value, path: &str) {
     }
 }
 
-#[test]
-fn state_of_release_0_2_0_is_unchanged_under_the_latest_rules() {
-    let cluster = UpgradedCluster::start("release-0.2.0/lock");
-    let client = cluster.get_ready_client(0);
-    wait_until("the ledger runs the latest rules", || {
-        let status = json!(client.get_status().ok()?);
-        (status["rule_version"] == status["max_rule_version"]).then_some(())
-    });
+/// Reverses the pending entries of the directory `name`, which its expected replies precede, and compares those replies.
+/// `update_expected` makes the changes that the upgrade must make.
+fn check_state_under_latest_rules(name: &str, update_expected: impl FnOnce(&mut Value)) {
+    let cluster = UpgradedCluster::start(name);
+    let client = cluster.wait_for_latest_rules();
     cluster.check_ids();
-    // The expected replies precede the two pending issues.
-    for id in ["locked", "after-lock"] {
+    for id in cluster.expected["pending"].as_array().unwrap().iter().map(|row| row["id"].as_str().unwrap()) {
         let sequence = client.get_entry(id, 0).unwrap().unwrap().sequence;
         let reversal = json!({"kind": "reverse", "target_sequence": sequence});
-        assert!(commit_entry(&client, &format!("reverse-{id}"), &reversal).is_applied());
+        assert!(commit_entry(&client, &format!("reverse-{id}"), &reversal).is_applied(), "{id}");
     }
-    for (path, expected_reply) in cluster.expected["reads"].as_object().unwrap() {
+    let mut expected_replies = cluster.expected["reads"].clone();
+    update_expected(&mut expected_replies["/v1/admin"]);
+    for (path, expected_reply) in expected_replies.as_object().unwrap() {
         assert_contains(&client.read(path, &[]).unwrap(), expected_reply, path);
     }
+}
+
+#[test]
+fn upgrade_of_release_0_2_0_only_uses_a_nonce_and_drops_the_scheduled_operation() {
+    check_state_under_latest_rules("release-0.2.0/lock", |admin| {
+        (admin["next_nonce"], admin["scheduled"]) = (json!(5), json!([]));
+    });
+}
+
+#[test]
+fn upgrade_of_release_0_3_0_only_uses_a_nonce() {
+    check_state_under_latest_rules("release-0.3.0/lock", |admin| {
+        admin["next_nonce"] = json!(11);
+        admin["results"].as_array_mut().unwrap().push(json!({"nonce": 10, "operation": "activate_rule_version_4"}));
+    });
+}
+
+#[test]
+fn files_that_release_0_3_0_imported_are_not_booked_again() {
+    let cluster = UpgradedCluster::start("release-0.3.0/lock");
+    let client = cluster.wait_for_latest_rules();
+    cluster.check_ids();
+    let expected_balances = json!(client.get_balances(Some(0)).unwrap().content);
+    for state_directory in ["client", "other-client"] {
+        for name in ["with-ids", "dated", "undated", "skipped", "counts"] {
+            let output = cluster.run_command(&format!("import imports/{name}.csv --state-dir {state_directory}"));
+            assert!(output.contains("0 applied"), "{name}, {state_directory}: {output}");
+        }
+    }
+    assert_eq!(json!(client.get_balances(Some(0)).unwrap().content), expected_balances);
+}
+
+/// Starts all but the last node of the directory `name`.
+fn start_without_last_node(name: &str) -> (Cluster, TempDir) {
+    let directory = copy_fixture(name);
+    let cluster_directory = ClusterDirectory::open(directory.path()).unwrap().unwrap();
+    let last_index = cluster_directory.node_count() as u16 - 1;
+    let mut cluster = Cluster::start_medium(cluster_directory, &ClusterOptions::new(PROGRAM.into(), 0.3, 1.0)).unwrap();
+    (0..last_index).for_each(|index| cluster.start_node(index).unwrap());
+    (cluster, directory)
+}
+
+#[test]
+fn ledger_of_release_0_3_0_resumes_without_a_depot_that_is_off() {
+    let (cluster, _directory) = start_without_last_node("release-0.3.0/lock");
+    wait_until_ready(&cluster.create_client(0).unwrap());
+}
+
+/// The directories could be a backup, and the depot that is off could have later blocks.
+#[test]
+fn ledger_of_release_0_2_0_waits_for_a_depot_that_is_off_until_it_is_named_absent() {
+    let (mut cluster, directory) = start_without_last_node("release-0.2.0/lock");
+    let client = cluster.create_client(0).unwrap();
+    let is_stalled = |status: &NodeStatus| status.core.commit_age_us > MAX_RESUMPTION_TIME.as_micros() as i64;
+    let status = wait_until("the ledger has stalled", || client.get_status().ok().filter(is_stalled));
+    assert_eq!((status.height, status.core.awaited_depots), (22, vec![3]));
+    assert!(status.explanation.contains("It waits for: depot 3") && status.explanation.contains("--absent 3"));
+
+    cluster.kill_node(1).unwrap();
+    let arguments = &cluster.manifest().nodes[1].command[1..];
+    let _node = BackgroundProcess::start(create_command(directory.path()).args(arguments).args(["--absent", "3"]));
+    wait_until_ready(&client);
 }
 
 #[test]
@@ -250,6 +329,9 @@ fn ledger_of_each_release_reaches_the_latest_rules_under_load() {
             }
         });
         cluster.check_ids();
+        // An export executes every block again, and fails on another root.
+        cluster.run_command("export archive replayed.archive");
+        cluster.run_command("verify replayed.archive --genesis genesis.json");
     }
 }
 
