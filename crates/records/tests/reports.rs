@@ -84,12 +84,12 @@ fn a_stock_card_lists_applied_movements_with_the_running_balance() {
     let card = build_stock_card(&create_history().0, Some(parse_month("2025-02")), 1, "Rice").unwrap();
     assert_eq!((card.opening, card.closing), (100_000, 100_066));
     let expected_rows = [
-        "2025-02-03,4,0,1,transfer_in,,,,0,,,96,100096,depot 0,",
-        "2025-02-03,5,0,2,issue,,17,,,,,-20,100076,,",
-        "2025-02-03,7,0,4,write_off,,,,,,damaged,-70,100006,,",
-        "2025-02-03,8,0,5,write_off,4,,,,,entry_error,70,100076,,",
-        "2025-02-03,9,0,6,write_off,,,,,,,-7,100069,,",
-        "2025-02-03,10,0,7,count_adjustment,,,,,,,-3,100066,,",
+        "2025-02-03,4,0,1,transfer_in,,,,0,,,96,100096,depot 0,,2025-02-03,,,",
+        "2025-02-03,5,0,2,issue,,17,,,,,-20,100076,,,2025-02-03,,,",
+        "2025-02-03,7,0,4,write_off,,,,,,damaged,-70,100006,,,2025-02-03,,,",
+        "2025-02-03,8,0,5,write_off,4,,,,,entry_error,70,100076,,,2025-02-03,,,",
+        "2025-02-03,9,0,6,write_off,,,,,,,-7,100069,,,2025-02-03,,,",
+        "2025-02-03,10,0,7,count_adjustment,,,,,,,-3,100066,,,2025-02-03,,,",
     ];
     assert_eq!(format_rows(StockCardRow::COLUMNS, &card.rows), expected_rows);
 }
@@ -103,10 +103,10 @@ fn exported_entries_include_rejections_and_each_line_of_a_basket() {
     };
     for_each_entry_chunk(&create_history().0, Some(parse_month("2025-02")), Some(1), push_rows).unwrap();
     let expected_rows = [
-        "2025-02-03,4,0,1,1,applied,confirm,rice,96,kg,,0,,,,1,missing,,,,,,,,depot 1,rice",
-        "2025-02-03,5,0,1,2,applied,basket,rice,20,kg,17,,,,,,,,,,,,,,depot 1,rice",
-        "2025-02-03,5,0,1,2,applied,basket,oil,500,ml,17,,,,,,,,,,,,,,depot 1,oil",
-        "2025-02-03,6,0,1,3,rejected,issue,rice,31,kg,17,,,,,,,,,,,,,,depot 1,rice",
+        "2025-02-03,4,0,1,1,applied,confirm,rice,96,kg,,0,,,,1,missing,,,,,,,,depot 1,rice,,,,",
+        "2025-02-03,5,0,1,2,applied,basket,rice,20,kg,17,,,,,,,,,,,,,,depot 1,rice,,,,",
+        "2025-02-03,5,0,1,2,applied,basket,oil,500,ml,17,,,,,,,,,,,,,,depot 1,oil,,,,",
+        "2025-02-03,6,0,1,3,rejected,issue,rice,31,kg,17,,,,,,,,,,,,,,depot 1,rice,,,,",
     ];
     assert_eq!((rows.len(), format_rows(EntryRow::COLUMNS, &rows[..4])), (8, expected_rows.map(String::from).into()));
 }
@@ -133,7 +133,7 @@ fn the_stock_card_of_a_month_without_movements_has_its_balance() {
     assert_eq!(card.rows, []);
     assert_eq!(
         format_rows(StockCardRow::COLUMNS, &[card.build_opening_row()]),
-        ["2025-03-01,10,,,opening,,,,,,,0,100400,,"]
+        ["2025-03-01,10,,,opening,,,,,,,0,100400,,,,,,"]
     );
 }
 
@@ -277,8 +277,10 @@ fn a_distribution_counts_each_household_once_with_its_size_at_the_time() {
         ["Lakeside,1,4,9.75,kg,0,8", "Hilltop,3,11,31.021,kg,30,0", ",3,11,40.771,kg,30,8"]
     );
     assert_eq!(format_month("2025-02"), ["Hilltop,1,9,0.5,kg,0,0", ",1,9,0.5,kg,0,0"]);
-    let monthly_rows = build_monthly_report(&archive, parse_month("2025-02"), Some(1)).unwrap().rows;
-    assert_eq!(format_rows("opening,issued,issued_late,closing", &monthly_rows)[1], "19998979,30500,30000,19968479");
+    for (month, expected) in [("2025-01", "20000000,31021,30000,19968979"), ("2025-02", "19968979,500,0,19968479")] {
+        let monthly_rows = build_monthly_report(&archive, parse_month(month), Some(1)).unwrap().rows;
+        assert_eq!(format_rows("opening,issued,issued_late,closing", &monthly_rows)[1], expected);
+    }
 }
 
 #[test]

@@ -115,19 +115,27 @@ impl Summary {
         for batch in &block.certified.block.batches {
             *totals.entry_counts.entry(batch.depot).or_default() += batch.entries.len() as u64;
         }
-        for &Movement { depot, item, kind, is_reversal, quantity, counterparty, .. } in &block.movements {
-            *totals.movements.entry((depot, item, kind)).or_default() += i128::from(quantity);
-            if let (MovementKind::TransferOut, Some(receiver)) = (kind, counterparty) {
-                *totals.dispatches.entry((receiver, item)).or_default() -= i128::from(quantity);
-            }
-            if is_reversal {
-                *totals.reversal_counts.entry((depot, item)).or_default() += 1;
-            }
-        }
+        block.movements.iter().for_each(|movement| totals.add_movement(movement, 1));
     }
 }
 
 impl Totals {
+    /// Adds `movement` if `sign` is 1, and takes it out if that is -1. It saturates, as [`Totals::sum`] does.
+    pub(crate) fn add_movement(&mut self, movement: &Movement, sign: i8) {
+        let &Movement { depot, item, kind, is_reversal, quantity, counterparty, .. } = movement;
+        let change = i128::from(quantity) * i128::from(sign);
+        let sum = self.movements.entry((depot, item, kind)).or_default();
+        *sum = sum.saturating_add(change);
+        if let (MovementKind::TransferOut, Some(receiver)) = (kind, counterparty) {
+            let sum = self.dispatches.entry((receiver, item)).or_default();
+            *sum = sum.saturating_sub(change);
+        }
+        if is_reversal {
+            let count = self.reversal_counts.entry((depot, item)).or_default();
+            *count = count.saturating_add_signed(sign.into());
+        }
+    }
+
     /// Returns the sum of `parts`. It saturates, because an unverified archive may hold any numbers.
     pub fn sum<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Self {
         fn merge<K: Copy + Ord, V: Copy + Default>(

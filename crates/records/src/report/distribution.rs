@@ -10,10 +10,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use serde_json::Number;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Beneficiary, Entry, EntryTime, HouseholdState, ItemIndex, Movement, MovementKind};
+use slotledger_ledger::{Beneficiary, Entry, EntryTime, HouseholdState, ItemIndex, Line, Movement, MovementKind};
 
 use super::{
     fields::{Goods, convert_quantity},
+    movement_dates::MovementDates,
     operations::History,
     period::{Month, MonthReport, Period},
     scan::{CommittedEntry, EntryKey, Scanner},
@@ -113,30 +114,33 @@ fn list_handovers(
     period: &Period,
     month: Month,
 ) -> Result<Vec<Handover>, ArchiveError> {
-    let (history, segments) = (History::read(scanner)?, scanner.archive.segments());
-    let closing_height = period.get_closing_height();
+    let (history, segment_indexes) = (History::read(scanner)?, period.get_booking_indexes(scanner.archive));
+    let is_adjustment = |movement: &Movement| movement.kind == MovementKind::CountAdjustment;
+    let dates = MovementDates::read(scanner, segment_indexes.clone(), is_adjustment)?;
     let read_records = |entry: &CommittedEntry, records: &mut Vec<Record>| {
         if entry.movements.is_empty() {
             return;
         }
-        let is_booked_in_month = entry.position.height <= closing_height;
+        records.extend(entry.get_target_key().map(Record::Reversal));
         let (beneficiary, lines, is_late) = match entry.entry {
-            Entry::Issue { beneficiary, ref lines } if is_booked_in_month => (beneficiary, lines, false),
-            // A handover precedes its booking, so a later month is that of a date that officers have set back.
-            Entry::LateIssue { beneficiary, ref lines, issued_on }
-                if Month::from(issued_on) == month || (Month::from(issued_on) > month && is_booked_in_month) =>
-            {
-                (beneficiary, lines, true)
-            }
-            Entry::Reverse { sequence, .. } => return records.push(Record::Reversal((entry.depot, sequence))),
+            Entry::Issue { beneficiary, ref lines } => (beneficiary, lines, false),
+            Entry::LateIssue { beneficiary, ref lines, .. } => (beneficiary, lines, true),
             _ => return,
         };
+        let is_in_month = |line: &&Line| {
+            let movement =
+                entry.movements.iter().find(|movement| movement.item == line.item && !is_adjustment(movement));
+            movement.is_some_and(|movement| Month::from(dates.get_time(entry, movement).date) == month)
+        };
+        if !lines.iter().any(|line| is_in_month(&line)) {
+            return;
+        }
         let household = match beneficiary {
             Beneficiary::Household(number) => Some(history.get_household(number, entry)),
             Beneficiary::Recipient(_) => None,
         };
         let (key, time) = ((entry.depot, (entry.get_sequence)()), history.get_handover_time(entry));
-        let handovers = lines.iter().map(|line| Handover {
+        let handovers = lines.iter().filter(is_in_month).map(|line| Handover {
             key,
             time,
             item: line.item,
@@ -146,12 +150,8 @@ fn list_handovers(
         });
         records.extend(handovers.map(Record::Handover));
     };
-    let may_concern_earlier_month = |_: &[bool], movements: &[Movement]| {
-        movements.iter().any(|movement| movement.is_reversal || movement.kind == MovementKind::LateIssue)
-    };
-    let segment_indexes = period.get_segment_indexes();
     let (mut handovers, mut reversed_keys) = (Vec::new(), FxHashSet::default());
-    let mut add_records = |records: Vec<Record>| {
+    let add_records = |records: Vec<Record>| {
         for record in records {
             match record {
                 Record::Handover(handover) => handovers.push(handover),
@@ -160,9 +160,7 @@ fn list_handovers(
         }
         Ok::<_, ArchiveError>(())
     };
-    let later_indexes = segment_indexes.end..segments.len();
-    scanner.for_each_chunk(segment_indexes, None, read_records, &mut add_records)?;
-    scanner.for_each_chunk(later_indexes, Some(&may_concern_earlier_month), read_records, add_records)?;
+    scanner.for_each_chunk(segment_indexes, None, read_records, add_records)?;
     handovers.retain(|handover| !reversed_keys.contains(&handover.key));
     Ok(handovers)
 }

@@ -37,7 +37,8 @@ impl EntryRow {
     /// The CSV header.
     pub const COLUMNS: &str = "date,height,index,depot,sequence,outcome,kind,item,quantity,unit,household,counterparty,\
                                recipient,lot,expires_on,waybill,loss_reason,reason_code,book_quantity,target_sequence,\
-                               new_card,issued_on,reference,submitted_by,depot_name,item_name";
+                               new_card,issued_on,reference,submitted_by,depot_name,item_name,occurred_on,counted_on,\
+                               supplier,has_unbooked_documents";
 }
 
 /// Calls `write_rows` with consecutive entries of `month` and `depot`, or of all. It omits boot, calendar and admin entries.
@@ -92,9 +93,12 @@ fn split_lots(lines: Vec<EntryRequest>, movements: &[Movement]) -> Vec<EntryRequ
     if movements.iter().all(|movement| movement.lot.is_none()) {
         return lines;
     }
-    let mut movements = movements
-        .iter()
-        .filter(|movement| !matches!(movement.kind, MovementKind::TransitLoss | MovementKind::CountAdjustment));
+    let mut movements = movements.iter().filter(|movement| {
+        !matches!(
+            movement.kind,
+            MovementKind::TransitLoss | MovementKind::OverAllowance | MovementKind::CountAdjustment
+        )
+    });
     let mut parts = Vec::new();
     for line in lines {
         let mut remaining_quantity = if let Some(Quantity::BaseUnits(quantity)) = line.quantity { quantity } else { 0 };

@@ -15,6 +15,7 @@ use slotledger_ledger::{
 
 use super::{
     fields::{EntryPosition, Goods, Parties},
+    movement_dates::{MovementDates, is_reclassification, may_be_reversal},
     operations::{History, may_have_event},
     period::{Month, MonthReport, Period},
     scan::{CommittedEntry, EntryKey, Scanner},
@@ -37,6 +38,7 @@ pub enum ExceptionKind {
     Flag,
     ExpiryCorrection,
     Operation,
+    Reclassification,
 }
 
 /// One exception, or one item and lot of it.
@@ -59,6 +61,7 @@ pub struct ExceptionRow {
     pub target_sequence: Option<u64>,
     pub reversed_by: Option<u64>,
     pub reversed_by_operation: Option<u64>,
+    pub occurred_on: Date,
     /// The item and the quantity in base units.
     #[serde(skip)]
     amount: Option<(ItemIndex, i128)>,
@@ -79,7 +82,7 @@ impl ExceptionRow {
     /// The CSV header.
     pub const COLUMNS: &str = "date,exception,depot,depot_name,household,recipient,item,item_name,lot,quantity,unit,reason,\
                                issued_on,counterparty,counterparty_name,detail,submitted_by,sequence,target_sequence,\
-                               reversed_by,height,index,reversed_by_operation";
+                               reversed_by,height,index,reversed_by_operation,occurred_on";
 }
 
 impl ExceptionTotal {
@@ -97,7 +100,9 @@ pub fn build_exception_report(
 ) -> Result<MonthReport<ExceptionRow>, ArchiveError> {
     let (scanner, period) = (Scanner::new(archive)?, Period::select(archive, Some(month))?);
     period.check_depot(depot)?;
-    let classifier = Classifier { ledger: &scanner.ledger, history: History::read(&scanner)?, describe_proposal };
+    let dates = MovementDates::read(&scanner, period.get_segment_indexes(), |_| true)?;
+    let classifier =
+        Classifier { ledger: &scanner.ledger, history: History::read(&scanner)?, dates, describe_proposal };
     let mut rows = scanner.collect(period.get_segment_indexes(), None, |entry, rows| {
         let has_depot = |depot| {
             depot == entry.depot
@@ -105,6 +110,7 @@ pub fn build_exception_report(
         };
         if entry.is_applied && depot.is_none_or(has_depot) {
             classifier.add_rows(entry, rows);
+            classifier.add_reclassification_rows(entry, rows);
         }
     })?;
     let get_target_key = |row: &ExceptionRow| Some((row.parties.depot, row.target_sequence?));
@@ -113,8 +119,8 @@ pub fn build_exception_report(
     let mut reversals: HashMap<_, _> = reversals.filter_map(|row| Some((get_target_key(row)?, row.sequence))).collect();
     reversals.extend(find_later_reversals(&scanner, period.get_segment_indexes().end, &rows)?);
     for row in &mut rows {
-        // The sequence number of an operation may be another depot's.
-        let is_reversible = row.exception != ExceptionKind::Operation;
+        // The sequence number of an operation may be another depot's. A reversal has its own reclassification.
+        let is_reversible = !matches!(row.exception, ExceptionKind::Operation | ExceptionKind::Reclassification);
         row.reversed_by = reversals.get(&(row.parties.depot, row.sequence)).copied().filter(|_| is_reversible);
         if let Some(target) = get_target_key(row).and_then(|key| targets.get(&key)) {
             row.parties.set_beneficiary(target);
@@ -132,9 +138,7 @@ fn find_later_reversals(
 ) -> Result<Vec<(EntryKey, u64)>, ArchiveError> {
     let keys = FxHashSet::from_iter(rows.iter().map(|row| (row.parties.depot, row.sequence)));
     let may_have_reversal = |applied_flags: &[bool], movements: &[Movement]| {
-        // A sender's return undoes a transfer, so the reversal of that return looks like a transfer.
-        movements.iter().any(|movement| movement.is_reversal || movement.kind == MovementKind::TransferOut)
-            || may_have_event(applied_flags, movements)
+        movements.iter().any(may_be_reversal) || may_have_event(applied_flags, movements)
     };
     scanner.collect(
         first_segment_index..scanner.archive.segments().len(),
@@ -170,6 +174,7 @@ pub fn sum_exceptions(rows: &[ExceptionRow], catalog: &Catalog) -> Vec<Exception
 struct Classifier<'a> {
     ledger: &'a Ledger,
     history: History,
+    dates: MovementDates,
     describe_proposal: fn(&Proposal, &Catalog) -> String,
 }
 
@@ -207,8 +212,9 @@ impl Classifier<'_> {
         };
         let (catalog, (mut request, submitter)) = (self.ledger.catalog(), entry.describe(self.ledger));
         request.household = request.household.or(operation_card);
-        let mut movements =
-            Vec::from_iter(entry.movements.iter().filter(|movement| is_shown(exception, movement)).map(Some));
+        let mut movements = Vec::from_iter(
+            entry.movements.iter().filter(|it| is_shown(exception, it) && !is_reclassification(entry, it)).map(Some),
+        );
         movements.resize(movements.len().max(1), None);
         for movement in movements {
             // Any depot may submit a `move-stock`.
@@ -239,10 +245,44 @@ impl Classifier<'_> {
                 target_sequence: request.target_sequence,
                 reversed_by: None,
                 reversed_by_operation: self.history.register.find_undoing_nonce(time),
+                occurred_on: self.get_occurred_on(entry, movement),
                 // The total of reversals is one of stock, which an undone loss in transit does not change.
                 amount: amount.map(|(item, quantity)| (item, if is_undone_loss { 0 } else { quantity })),
             });
         }
+    }
+
+    /// Adds a row for each change that `entry` makes to the difference of an earlier count.
+    fn add_reclassification_rows(&self, entry: &CommittedEntry, rows: &mut Vec<ExceptionRow>) {
+        for movement in entry.movements.iter().filter(|movement| is_reclassification(entry, movement)) {
+            let (catalog, (request, submitted_by)) = (self.ledger.catalog(), entry.describe(self.ledger));
+            let mut parties = Parties::new(catalog, movement.depot, request.counterparty);
+            parties.set_beneficiary(&request);
+            let count = self.dates.find_corrected_count(entry, movement);
+            let count_name = count.map_or("a count".to_owned(), |count| format!("count {}", count.sequence));
+            rows.push(ExceptionRow {
+                exception: ExceptionKind::Reclassification,
+                position: entry.position,
+                sequence: (entry.get_sequence)(),
+                parties,
+                goods: Some(Goods::new(catalog, movement.item, movement.quantity)),
+                lot: movement.lot.clone(),
+                reason: None,
+                issued_on: request.issued_on,
+                detail: Some(format!("{count_name} had already reflected this {}", request.kind)),
+                submitted_by,
+                target_sequence: None,
+                reversed_by: None,
+                reversed_by_operation: None,
+                occurred_on: self.get_occurred_on(entry, Some(movement)),
+                amount: Some((movement.item, movement.quantity.into())),
+            });
+        }
+    }
+
+    fn get_occurred_on(&self, entry: &CommittedEntry, movement: Option<&Movement>) -> Date {
+        let time = movement.map_or_else(|| self.dates.get_stated_time(entry), |it| self.dates.get_time(entry, it));
+        self.dates.get_shown_date(entry, time)
     }
 
     /// Names the household's home depot at the time of `entry`, if it has one and that is another depot.

@@ -5,6 +5,7 @@ mod entries;
 mod exceptions;
 mod fields;
 mod monthly;
+mod movement_dates;
 mod operations;
 mod period;
 mod recall;

@@ -1,4 +1,4 @@
-//! The opening-to-closing report of one month. It reads blocks only to tell counts from their reversals.
+//! The opening-to-closing report of one month.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -10,9 +10,9 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Catalog, Date, Entry, Item, ItemIndex, Movement, MovementKind};
 
 use super::{
-    operations::may_have_event,
+    movement_dates::MovementDates,
     period::{Month, MonthReport, Period},
-    scan::Scanner,
+    scan::{CommittedEntry, EntryKey, Scanner},
 };
 use crate::archive::{Archive, ArchiveError, Totals};
 
@@ -57,62 +57,89 @@ pub fn build_monthly_report(
     month: Month,
     depot: Option<NodeIndex>,
 ) -> Result<MonthReport<MonthlyRow>, ArchiveError> {
-    let period = Period::select(archive, Some(month))?;
-    period.check_depot(depot)?;
-    let totals = Totals::sum(period.segments.iter().map(|segment| &segment.summary.totals));
-    let mut selections = Vec::from_iter((0..period.count_depots()).map(Some).chain([None]));
+    let builder = RowBuilder::read(archive, month)?;
+    builder.period.check_depot(depot.filter(|&depot| depot >= builder.depot_count))?;
+    let mut selections = Vec::from_iter((0..builder.depot_count).map(Some).chain([None]));
     selections.retain(|selection| depot.is_none() || *selection == depot);
-    let count_dates = find_count_dates(archive, &period)?;
-    let builder = RowBuilder { month, period: &period, totals, count_dates, catalog: archive.get_catalog() };
     let items = (0..=ItemIndex::MAX).zip(&archive.get_catalog().items);
     let rows = items.flat_map(|(index, item)| selections.iter().map(move |&depot| (index, item, depot)));
     let rows = rows.map(|(index, item, depot)| builder.build_row(index, item, depot)).collect();
-    Ok(MonthReport { is_complete: period.is_complete, rows })
+    Ok(MonthReport { is_complete: builder.period.is_complete, rows })
 }
 
-/// Returns by depot and item the date of the last count in `period` that the period does not reverse.
-fn find_count_dates(
-    archive: &Archive<impl Read + Seek>,
-    period: &Period,
-) -> Result<HashMap<(NodeIndex, ItemIndex), Date>, ArchiveError> {
-    let is_count = |movement: &Movement| movement.kind == MovementKind::CountAdjustment;
-    // The reversal of a count that found no difference has no movement.
-    let may_concern_count = |applied_flags: &[bool], movements: &[Movement]| {
-        movements.iter().any(is_count) || may_have_event(applied_flags, movements)
-    };
-    // A count has its item and date, and a reversal the key of its target and nothing else.
-    let records = Scanner::new(archive)?.collect(
-        period.get_segment_indexes(),
-        Some(&may_concern_count),
-        |entry, records| match (&entry.entry, entry.movements.iter().find(|movement| is_count(movement))) {
-            (&Entry::Reverse { sequence, .. }, _) if entry.is_applied => records.push(((entry.depot, sequence), None)),
-            (_, Some(movement)) => {
-                records.push((
-                    (entry.depot, (entry.get_sequence)()),
-                    Some((movement.item, period.get_corrected_date(entry.position.height))),
-                ));
-            }
-            _ => {}
-        },
-    )?;
-    let standing_counts =
-        BTreeMap::from_iter(records).into_iter().filter_map(|((depot, _), count)| Some((depot, count?)));
-    Ok(standing_counts.map(|(depot, (item, date))| ((depot, item), date)).collect())
+/// What an entry says about a month beyond the totals of the segments.
+enum Record {
+    /// A movement with the month of its booking, and the earlier one in which it happened.
+    EarlierMovement(Movement, Month, Month),
+    Count(EntryKey, ItemIndex, Date),
+    Reversal(EntryKey),
+}
+
+/// `entry` is booked in `month` or later.
+fn list_records(entry: &CommittedEntry, dates: &MovementDates, month: Month, records: &mut Vec<Record>) {
+    let booking_date = dates.get_booking_time(entry).date;
+    for movement in entry.movements {
+        let date = dates.get_time(entry, movement).date;
+        if date != booking_date && dates.get_month(date) <= month && dates.get_month(date) < booking_date.into() {
+            records.push(Record::EarlierMovement(movement.clone(), booking_date.into(), dates.get_month(date)));
+        }
+        if matches!(entry.entry, Entry::Count { .. }) && dates.get_month(date) == month {
+            records.push(Record::Count((entry.depot, (entry.get_sequence)()), movement.item, date));
+        }
+    }
+    let target_key = entry.get_target_key().filter(|_| dates.get_month(dates.get_stated_time(entry).date) <= month);
+    records.extend(target_key.map(Record::Reversal));
 }
 
 struct RowBuilder<'a> {
     month: Month,
-    period: &'a Period<'a>,
+    /// Its `earlier_totals` include what was booked later for earlier months.
+    period: Period<'a>,
+    /// It includes a depot that joined later and has booked movements of this month.
+    depot_count: NodeIndex,
     totals: Totals,
+    /// By depot and item, the date of the month's last count that the month does not reverse.
     count_dates: HashMap<(NodeIndex, ItemIndex), Date>,
     catalog: &'a Catalog,
 }
 
-impl RowBuilder<'_> {
+impl<'a> RowBuilder<'a> {
+    /// Sums the segments of `month`, and then moves each movement that was booked late to its own month.
+    fn read(archive: &'a Archive<impl Read + Seek>, month: Month) -> Result<Self, ArchiveError> {
+        let (scanner, mut period) = (Scanner::new(archive)?, Period::select(archive, Some(month))?);
+        let mut totals = Totals::sum(period.segments.iter().map(|segment| &segment.summary.totals));
+        let (segment_indexes, mut depot_count) = (period.get_booking_indexes(archive), period.count_depots());
+        let dates = MovementDates::read(&scanner, segment_indexes.clone(), |_| true)?;
+        let mut counts = BTreeMap::new();
+        for record in
+            scanner.collect(segment_indexes, None, |entry, records| list_records(entry, &dates, month, records))?
+        {
+            match record {
+                Record::EarlierMovement(movement, booking_month, true_month) => {
+                    if booking_month == month {
+                        totals.add_movement(&movement, -1);
+                    }
+                    (if true_month == month { &mut totals } else { &mut period.earlier_totals })
+                        .add_movement(&movement, 1);
+                    let last_depot = movement.depot.max(movement.counterparty.unwrap_or(0));
+                    depot_count = depot_count.max(last_depot.saturating_add(1));
+                }
+                Record::Count(key, item, date) => _ = counts.insert(key, (item, date)),
+                Record::Reversal(key) => _ = counts.remove(&key),
+            }
+        }
+        let mut count_dates = HashMap::new();
+        for ((depot, _), (item, date)) in counts {
+            count_dates.entry((depot, item)).and_modify(|last: &mut Date| *last = date.max(*last)).or_insert(date);
+        }
+        let depot_count = depot_count.min(scanner.ledger.committee().node_count() as NodeIndex);
+        Ok(Self { month, period, depot_count, totals, count_dates, catalog: archive.get_catalog() })
+    }
+
     fn build_row(&self, index: ItemIndex, item: &Item, depot: Option<NodeIndex>) -> MonthlyRow {
         use MovementKind::*;
-        let Self { month, period, totals, count_dates, catalog } = self;
-        let depots = depot.map_or(0..period.count_depots(), |depot| depot..depot + 1);
+        let Self { month, period, depot_count, totals, count_dates, catalog } = self;
+        let depots = depot.map_or(0..*depot_count, |depot| depot..depot + 1);
         let sum_depots = |get_value: &dyn Fn(NodeIndex) -> Option<i128>| sum(depots.clone().filter_map(get_value));
         let sum_movements =
             |totals: &Totals, kind| sum_depots(&|depot| totals.movements.get(&(depot, index, kind)).copied());

@@ -69,7 +69,7 @@ impl History {
     /// Returns the last moment at which the goods of the issue `entry` may have been handed over.
     pub fn get_handover_time(&self, entry: &CommittedEntry) -> EntryTime {
         let time = (entry.position.height, entry.position.index);
-        let Entry::LateIssue { issued_on, .. } = entry.entry else { return time };
+        let Some(issued_on) = entry.get_stated_date() else { return time };
         let next_day = self.dates.get(self.dates.partition_point(|&(_, date)| date <= issued_on));
         next_day.map_or(time, |&(height, _)| time.min((height.saturating_sub(1), usize::MAX)))
     }

@@ -69,8 +69,6 @@ impl Serialize for Month {
 pub(super) struct Period<'a> {
     genesis: &'a Genesis,
     pub segments: &'a [Segment],
-    /// The corrected date of each of `segments`.
-    dates: Vec<Date>,
     pub earlier_segments: &'a [Segment],
     pub earlier_totals: Totals,
     /// Whether the archive continues after the period.
@@ -99,7 +97,6 @@ impl<'a> Period<'a> {
         Ok(Self {
             genesis: archive.genesis(),
             segments: &segments[start_index..end_index],
-            dates: dates[start_index..end_index].to_vec(),
             earlier_segments,
             earlier_totals: Totals::sum(earlier_segments.iter().map(|segment| &segment.summary.totals)),
             is_complete: end_index < segments.len(),
@@ -109,19 +106,19 @@ impl<'a> Period<'a> {
     /// Returns the period before the first block.
     pub fn select_before_genesis(archive: &'a Archive<impl Read + Seek>) -> Self {
         let (genesis, earlier_totals) = (archive.genesis(), Totals::default());
-        Self { genesis, segments: &[], dates: Vec::new(), earlier_segments: &[], earlier_totals, is_complete: true }
+        Self { genesis, segments: &[], earlier_segments: &[], earlier_totals, is_complete: true }
     }
 
     pub fn get_segment_indexes(&self) -> Range<usize> {
         self.earlier_segments.len()..self.earlier_segments.len() + self.segments.len()
     }
 
-    /// Returns the date under which the period's block at `height` counts.
-    pub fn get_corrected_date(&self, height: u64) -> Date {
-        self.dates[self.segments.partition_point(|segment| segment.get_last_height() < height)]
+    /// Returns the segments that may have movements of the period: its own, and all later ones.
+    pub fn get_booking_indexes(&self, archive: &Archive<impl Read + Seek>) -> Range<usize> {
+        self.earlier_segments.len()..archive.segments().len()
     }
 
-    /// Returns the last height of the period, which identifies its closing balances.
+    /// Returns the last height of the period.
     pub fn get_closing_height(&self) -> u64 {
         self.segments.last().or(self.earlier_segments.last()).map_or(0, Segment::get_last_height)
     }

@@ -7,6 +7,7 @@ use slotledger_ledger::{Date, EntryKind, ItemIndex, Ledger, LotCode, LotView, Mo
 
 use super::{
     fields::{Goods, Parties},
+    movement_dates::MovementDates,
     period::find_item,
     scan::{CommittedEntry, Scanner},
 };
@@ -30,12 +31,14 @@ pub struct RecallRow {
     pub submitted_by: Option<String>,
     pub height: u64,
     pub index: Option<usize>,
+    pub booked_on: Option<Date>,
+    pub supplier: Option<String>,
 }
 
 impl RecallRow {
     /// The CSV header.
     pub const COLUMNS: &str = "date,movement,depot,depot_name,recipient,counterparty,counterparty_name,quantity,unit,item,\
-                               item_name,lot,waybill,reference,reason,reversed_sequence,submitted_by,height,index";
+                               item_name,lot,waybill,reference,reason,reversed_sequence,submitted_by,height,index,booked_on,supplier";
 }
 
 /// Returns the movements of `lot` in ledger order, and then its stock at depots and in transit.
@@ -51,10 +54,11 @@ pub fn build_recall_report(
     let segment_indexes = scanner.select_segments(0..archive.segments().len(), |segment| {
         segment.summary.totals.movements.keys().any(|&(_, other_item, _)| other_item == item)
     });
+    let dates = MovementDates::read(&scanner, 0..archive.segments().len(), is_of_lot)?;
     let mut rows =
         scanner.collect(segment_indexes, Some(&|_, movements| movements.iter().any(is_of_lot)), |entry, rows| {
             let movements = entry.movements.iter().filter(|movement| is_of_lot(movement));
-            rows.extend(movements.map(|movement| build_movement_row(ledger, entry, movement, lot)));
+            rows.extend(movements.map(|movement| build_movement_row(ledger, &dates, entry, movement, lot)));
         })?;
     if rows.is_empty() {
         return Err(ArchiveError::NotFound(format!("movement of lot {lot} of {item_code}; check the lot's code")));
@@ -71,7 +75,13 @@ pub fn build_recall_report(
     Ok(rows)
 }
 
-fn build_movement_row(ledger: &Ledger, entry: &CommittedEntry, movement: &Movement, lot: &LotCode) -> RecallRow {
+fn build_movement_row(
+    ledger: &Ledger,
+    dates: &MovementDates,
+    entry: &CommittedEntry,
+    movement: &Movement,
+    lot: &LotCode,
+) -> RecallRow {
     use MovementKind::*;
     let (catalog, (request, submitted_by)) = (ledger.catalog(), entry.describe(ledger));
     let mut parties = Parties::new(catalog, movement.depot, movement.counterparty);
@@ -81,7 +91,7 @@ fn build_movement_row(ledger: &Ledger, entry: &CommittedEntry, movement: &Moveme
     let opens_waybill = request.kind == EntryKind::Transfer
         || request.kind == EntryKind::Return && request.counterparty.is_some() && movement.kind == TransferOut;
     RecallRow {
-        date: request.issued_on.unwrap_or(entry.position.date),
+        date: dates.get_shown_date(entry, dates.get_time(entry, movement)),
         movement: movement.kind.to_string(),
         parties,
         goods: Goods::new(catalog, movement.item, sign * i128::from(movement.quantity)),
@@ -93,6 +103,8 @@ fn build_movement_row(ledger: &Ledger, entry: &CommittedEntry, movement: &Moveme
         submitted_by,
         height: entry.position.height,
         index: Some(entry.position.index),
+        booked_on: Some(entry.position.date),
+        supplier: request.supplier,
     }
 }
 
@@ -112,6 +124,8 @@ fn list_remainder(ledger: &Ledger, item: ItemIndex, lot: &LotCode) -> Vec<Recall
         submitted_by: None,
         height: ledger.height(),
         index: None,
+        booked_on: None,
+        supplier: None,
     };
     let lots = ledger.get_lots(None);
     let mut rows: Vec<_> = lots

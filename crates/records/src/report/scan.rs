@@ -10,7 +10,7 @@ use std::{
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{EncodedEntry, Entry, EntryRequest, Ledger, Movement};
+use slotledger_ledger::{Date, EncodedEntry, Entry, EntryRequest, Ledger, Movement};
 
 use super::fields::EntryPosition;
 use crate::archive::{Archive, ArchiveError, EncodedBlock, EncodedSegment, Segment};
@@ -144,6 +144,20 @@ impl<'a, R: Read + Seek> Scanner<'a, R> {
 }
 
 impl CommittedEntry<'_> {
+    /// Returns the entry's `occurred_on`, `issued_on` or `counted_on`, if that is a date.
+    pub fn get_stated_date(&self) -> Option<Date> {
+        match self.entry {
+            Entry::LateIssue { issued_on, .. } => Some(issued_on),
+            _ => EncodedEntry::read_stated_date(self.bytes),
+        }
+    }
+
+    /// Returns the entry that this one has reversed.
+    pub fn get_target_key(&self) -> Option<EntryKey> {
+        let Entry::Reverse { sequence, .. } = self.entry else { return None };
+        self.is_applied.then_some((self.depot, sequence))
+    }
+
     /// Returns the entry with its names, and its submitter.
     pub fn describe(&self, ledger: &Ledger) -> (EntryRequest, Option<String>) {
         // No block hash covers an entry that is not canonical, so only a forged archive has one.

@@ -9,6 +9,7 @@ use slotledger_ledger::{Date, LotCode, Movement, MovementKind, ReasonCode};
 
 use super::{
     fields::{EntryPosition, Parties},
+    movement_dates::{MovementDates, MovementTime, is_reclassification},
     period::{Month, Period, find_item},
     scan::Scanner,
 };
@@ -27,7 +28,7 @@ pub struct StockCard {
     pub opening: i128,
     /// The stock after the last row.
     pub closing: i128,
-    /// The movements in ledger order.
+    /// The movements in the order in which they happened.
     pub rows: Vec<StockCardRow>,
 }
 
@@ -48,12 +49,20 @@ pub struct StockCardRow {
     pub change: i64,
     pub balance: i128,
     pub submitted_by: Option<String>,
+    pub booked_on: Date,
+    pub supplier: Option<String>,
+    pub reference: Option<String>,
+    /// The count whose difference this `count_adjustment` corrects.
+    pub corrected_count: Option<u64>,
+    #[serde(skip)]
+    time: MovementTime,
 }
 
 impl StockCardRow {
     /// The CSV header.
     pub const COLUMNS: &str = "date,height,index,sequence,movement,reversed_sequence,household,recipient,counterparty,lot,\
-                               reason_code,change,balance,counterparty_name,submitted_by";
+                               reason_code,change,balance,counterparty_name,submitted_by,booked_on,supplier,reference,\
+                               corrected_count";
 }
 
 impl StockCard {
@@ -72,24 +81,31 @@ pub fn build_stock_card(
     item_code: &str,
 ) -> Result<StockCard, ArchiveError> {
     let (scanner, period) = (Scanner::new(archive)?, Period::select(archive, month)?);
-    period.check_depot(Some(depot))?;
+    Period::select(archive, None)?.check_depot(Some(depot))?;
     let (ledger, catalog) = (&scanner.ledger, archive.get_catalog());
     let item = find_item(catalog, item_code)?;
-    let is_on_card = |movement: &&Movement| {
+    let is_on_card = |movement: &Movement| {
         (movement.depot, movement.item) == (depot, item)
             && !matches!(movement.kind, MovementKind::TransitLoss | MovementKind::OverAllowance)
     };
-    let segment_indexes = scanner.select_segments(period.get_segment_indexes(), |segment| {
+    let dates = MovementDates::read(&scanner, period.get_booking_indexes(archive), is_on_card)?;
+    let segment_indexes = scanner.select_segments(period.get_booking_indexes(archive), |segment| {
         let first_total = segment.summary.totals.movements.range((depot, item, MovementKind::Receive)..).next();
         first_total.is_some_and(|(key, _)| (key.0, key.1) == (depot, item))
     });
     let mut rows = scanner.collect(segment_indexes, None, |entry, rows| {
-        for movement in entry.movements.iter().filter(is_on_card) {
+        for movement in entry.movements.iter().filter(|movement| is_on_card(movement)) {
+            let time = dates.get_time(entry, movement);
+            if month.is_some_and(|month| dates.get_month(time.date) > month) {
+                continue;
+            }
+            let corrected_count =
+                is_reclassification(entry, movement).then(|| dates.find_corrected_count(entry, movement)).flatten();
             let (request, submitted_by) = entry.describe(ledger);
             let mut parties = Parties::new(catalog, depot, movement.counterparty);
             parties.set_beneficiary(&request);
             rows.push(StockCardRow {
-                position: entry.position,
+                position: EntryPosition { date: dates.get_shown_date(entry, time), ..entry.position },
                 sequence: (entry.depot == depot).then(entry.get_sequence),
                 movement: movement.kind,
                 reversed_sequence: request.target_sequence,
@@ -99,15 +115,20 @@ pub fn build_stock_card(
                 change: movement.quantity,
                 balance: 0,
                 submitted_by,
+                booked_on: entry.position.date,
+                supplier: request.supplier,
+                reference: request.reference,
+                corrected_count: corrected_count.map(|count| count.sequence),
+                time,
             });
         }
     })?;
-    let opening = period.get_opening_stock(depot, item);
-    let mut balance = opening;
+    let mut opening = period.get_opening_stock(depot, item);
+    for row in rows.extract_if(.., |row| month.is_some_and(|month| dates.get_month(row.time.date) < month)) {
+        opening = opening.saturating_add(row.change.into());
+    }
     let mut earlier_targets = Vec::new();
     for index in 0..rows.len() {
-        balance = balance.saturating_add(rows[index].change.into());
-        rows[index].balance = balance;
         let Some(sequence) = rows[index].reversed_sequence else { continue };
         // Sequence numbers ascend, and a target is recent.
         let target_index = rows[..index].iter().rposition(|row| row.sequence.is_some_and(|other| other <= sequence));
@@ -119,6 +140,12 @@ pub fn build_stock_card(
     let targets = scanner.find_requests(earlier_targets.iter().map(|&(_, key)| key))?;
     for (index, key) in earlier_targets {
         targets.get(&key).inspect(|target| rows[index].parties.set_beneficiary(target));
+    }
+    rows.sort_by_key(|row| row.time);
+    let mut balance = opening;
+    for row in &mut rows {
+        balance = balance.saturating_add(row.change.into());
+        row.balance = balance;
     }
     let start_date = archive.genesis().parameters().start_date;
     Ok(StockCard {

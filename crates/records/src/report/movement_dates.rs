@@ -1,0 +1,195 @@
+//! The date on which each movement physically happened. `docs/records.md` states the rules.
+
+use std::{
+    collections::HashMap,
+    io::{Read, Seek},
+    ops::Range,
+};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Date, Entry, EntryTime, ItemIndex, LotCode, Movement, MovementKind};
+
+use super::{
+    operations::may_have_event,
+    period::{Month, list_corrected_dates},
+    scan::{CommittedEntry, EntryKey, Scanner},
+};
+use crate::archive::ArchiveError;
+
+/// The position of a movement in the physical order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct MovementTime {
+    pub date: Date,
+    /// The movement's own entry, or the count that has already reflected it.
+    entry_time: EntryTime,
+    /// Negative before that entry, and positive after it.
+    offset: i8,
+}
+
+/// A count of one item and lot.
+pub(super) struct Count {
+    pub sequence: u64,
+    time: MovementTime,
+    reversal_time: Option<EntryTime>,
+}
+
+/// Dates the movements of some segments.
+pub(super) struct MovementDates {
+    first_month: Month,
+    /// For each segment, its last height and its corrected date.
+    booking_dates: Vec<(u64, Date)>,
+    /// The dates that the targets of reversals state.
+    target_dates: HashMap<EntryKey, Date>,
+    /// By depot, item and lot, the counts in ledger order. It has only the items whose movements depend on a count.
+    counts: FxHashMap<(NodeIndex, ItemIndex, Option<LotCode>), Vec<Count>>,
+}
+
+/// Returns whether `movement` of `entry` corrects the difference of an earlier count, which has already reflected the entry.
+pub(super) fn is_reclassification(entry: &CommittedEntry, movement: &Movement) -> bool {
+    movement.kind == MovementKind::CountAdjustment
+        && !movement.is_reversal
+        && !matches!(entry.entry, Entry::Count { .. })
+}
+
+/// A sender's return undoes a transfer, so the reversal of that return looks like a transfer.
+pub(super) fn may_be_reversal(movement: &Movement) -> bool {
+    movement.is_reversal || movement.kind == MovementKind::TransferOut
+}
+
+impl MovementDates {
+    /// Reads what it needs to date the movements in `segment_indexes` that pass `is_relevant`.
+    pub fn read(
+        scanner: &Scanner<impl Read + Seek>,
+        segment_indexes: Range<usize>,
+        is_relevant: impl Fn(&Movement) -> bool + Sync,
+    ) -> Result<Self, ArchiveError> {
+        let is_dependent =
+            |it: &Movement| is_relevant(it) && (may_be_reversal(it) || it.kind == MovementKind::CountAdjustment);
+        let dependents = scanner.collect(
+            segment_indexes.clone(),
+            Some(&|_, movements| movements.iter().any(is_dependent)),
+            |entry, dependents| {
+                for movement in entry.movements.iter().filter(|movement| is_dependent(movement)) {
+                    let is_reclassified = is_reclassification(entry, movement);
+                    if is_reclassified || entry.get_target_key().is_some() {
+                        dependents.push(((movement.depot, movement.item), is_reclassified, entry.get_target_key()));
+                    }
+                }
+            },
+        )?;
+        let targets = scanner.find_entries(dependents.iter().filter_map(|it| it.2), |it| it.get_stated_date())?;
+        let last_heights = scanner.archive.segments().iter().map(|segment| segment.get_last_height());
+        let mut dates = Self {
+            first_month: scanner.archive.genesis().parameters().start_date.into(),
+            booking_dates: last_heights.zip(list_corrected_dates(scanner.archive)?).collect(),
+            target_dates: targets.into_iter().filter_map(|(key, date)| Some((key, date?))).collect(),
+            counts: FxHashMap::default(),
+        };
+        let needs_counts = |&&(_, is_reclassified, target): &&(_, bool, Option<EntryKey>)| {
+            is_reclassified || target.is_some_and(|key| dates.target_dates.contains_key(&key))
+        };
+        let items = FxHashSet::from_iter(dependents.iter().filter(needs_counts).map(|it| it.0));
+        if !items.is_empty() {
+            dates.read_counts(scanner, segment_indexes.end, &items)?;
+        }
+        Ok(dates)
+    }
+
+    fn read_counts(
+        &mut self,
+        scanner: &Scanner<impl Read + Seek>,
+        end_index: usize,
+        items: &FxHashSet<(NodeIndex, ItemIndex)>,
+    ) -> Result<(), ArchiveError> {
+        let is_count = |it: &Movement| it.kind == MovementKind::CountAdjustment && items.contains(&(it.depot, it.item));
+        // The reversal of a count that found no difference has no movement.
+        let may_concern_count = |applied_flags: &[bool], movements: &[Movement]| {
+            movements.iter().any(is_count) || may_have_event(applied_flags, movements)
+        };
+        let records = scanner.collect(0..end_index, Some(&may_concern_count), |entry, records| {
+            if let Some(target_key) = entry.get_target_key() {
+                records.push((target_key, self.get_booking_time(entry), None));
+            } else if matches!(entry.entry, Entry::Count { .. }) {
+                records.extend(entry.movements.iter().find(|it| is_count(it)).map(|it| {
+                    let goods = (it.depot, it.item, it.lot.clone());
+                    ((entry.depot, (entry.get_sequence)()), self.get_stated_time(entry), Some(goods))
+                }));
+            }
+        })?;
+        let reversals = records.iter().filter(|record| record.2.is_none());
+        let reversal_times = FxHashMap::from_iter(reversals.map(|(key, time, _)| (*key, time.entry_time)));
+        for (key, time, goods) in records {
+            let count = Count { sequence: key.1, time, reversal_time: reversal_times.get(&key).copied() };
+            if let Some(goods) = goods {
+                self.counts.entry(goods).or_default().push(count);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the month in which a movement of `date` counts. One before the genesis counts in the first month.
+    pub fn get_month(&self, date: Date) -> Month {
+        self.first_month.max(date.into())
+    }
+
+    /// Returns the time of `entry` by the corrected date of its block.
+    pub fn get_booking_time(&self, entry: &CommittedEntry) -> MovementTime {
+        let index = self.booking_dates.partition_point(|&(last_height, _)| last_height < entry.position.height);
+        MovementTime {
+            date: self.booking_dates[index].1,
+            entry_time: (entry.position.height, entry.position.index),
+            offset: 0,
+        }
+    }
+
+    /// Returns the date that `entry`, or the entry that it reverses, states.
+    fn find_stated_date(&self, entry: &CommittedEntry) -> Option<Date> {
+        entry.get_target_key().map_or_else(|| entry.get_stated_date(), |key| self.target_dates.get(&key).copied())
+    }
+
+    /// Returns the time of `entry` by its stated date, or else by its booking.
+    pub fn get_stated_time(&self, entry: &CommittedEntry) -> MovementTime {
+        let time = self.get_booking_time(entry);
+        // Goods move before their booking, so a later date is one that officers have set back.
+        MovementTime { date: self.find_stated_date(entry).map_or(time.date, |date| date.min(time.date)), ..time }
+    }
+
+    /// Returns the date of a row at `time`. One on the day of its booking keeps the date of its block, even a wrong one.
+    pub fn get_shown_date(&self, entry: &CommittedEntry, time: MovementTime) -> Date {
+        if time.date == self.get_booking_time(entry).date { entry.position.date } else { time.date }
+    }
+
+    /// Returns the counts of the goods of `movement` that stood when `entry` was booked, in ledger order.
+    fn iter_counts(&self, entry: &CommittedEntry, movement: &Movement) -> impl DoubleEndedIterator<Item = &Count> {
+        let time = (entry.position.height, entry.position.index);
+        let counts = self.counts.get(&(movement.depot, movement.item, movement.lot.clone())).into_iter().flatten();
+        counts.filter(move |count| count.time.entry_time < time && count.reversal_time.is_none_or(|it| it >= time))
+    }
+
+    /// Returns the count whose difference the reclassified `movement` explains: the first one after its date. Without a
+    /// date, only the last count is known to follow it.
+    pub fn find_corrected_count(&self, entry: &CommittedEntry, movement: &Movement) -> Option<&Count> {
+        let find_next_count = |date| {
+            let same_day_count = self.iter_counts(entry, movement).rfind(|count| count.time.date == date);
+            same_day_count.or_else(|| self.iter_counts(entry, movement).find(|count| count.time.date > date))
+        };
+        self.find_stated_date(entry).and_then(find_next_count).or_else(|| self.iter_counts(entry, movement).next_back())
+    }
+
+    pub fn get_time(&self, entry: &CommittedEntry, movement: &Movement) -> MovementTime {
+        let time = self.get_stated_time(entry);
+        let has_same_goods =
+            |other: &Movement| (other.depot, other.item, &other.lot) == (movement.depot, movement.item, &movement.lot);
+        if entry.movements.iter().any(|other| is_reclassification(entry, other) && has_same_goods(other)) {
+            return match self.find_corrected_count(entry, movement) {
+                Some(count) if is_reclassification(entry, movement) => MovementTime { offset: 1, ..count.time },
+                Some(count) => time.min(MovementTime { offset: -1, ..count.time }),
+                None => time,
+            };
+        }
+        // A count that does not reflect a reversal has seen its target's goods, so they went back after that count.
+        let last_count = entry.get_target_key().and_then(|_| self.iter_counts(entry, movement).next_back());
+        MovementTime { date: last_count.map_or(time.date, |count| count.time.date.max(time.date)), ..time }
+    }
+}

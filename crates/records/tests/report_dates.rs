@@ -1,0 +1,191 @@
+//! Reports show each movement on the date on which it happened, however late it was booked.
+
+mod chain;
+
+use std::{collections::BTreeMap, io::Cursor};
+
+use chain::{Chain, create_genesis};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use serde_json::{Value, json};
+use slotledger_ledger::Date;
+use slotledger_records::{
+    archive::{Archive, ArchiveError},
+    report::{
+        Month, build_distribution_report, build_exception_report, build_monthly_report, build_recall_report,
+        build_stock_card, for_each_entry_chunk,
+    },
+};
+
+const OPENING_DIESEL: i64 = 20_000;
+const DAY_COUNT: u16 = 100;
+const MAX_DELAY_DAYS: u16 = 60;
+
+fn open_archive(chain: Chain<Vec<u8>>) -> Archive<Cursor<Vec<u8>>> {
+    Archive::open(Cursor::new(chain.writer.finish().unwrap())).unwrap()
+}
+
+/// Returns the comma-separated `columns` of each of `rows`.
+fn select_columns(rows: impl Serialize, columns: &str) -> Vec<String> {
+    let format_cell = |cell: &Value| if cell.is_null() { String::new() } else { cell.to_string().replace('"', "") };
+    let format_row = |row: &Value| Vec::from_iter(columns.split(',').map(|name| format_cell(&row[name]))).join(",");
+    json!(rows).as_array().unwrap().iter().map(format_row).collect()
+}
+
+fn create_count(quantity: i64) -> Value {
+    json!({"kind": "count", "item": "diesel", "quantity": quantity, "has_unbooked_documents": true})
+}
+
+/// Returns the figures that the monthly report must have, by month and column, for a random history of one shelf.
+fn append_random_history(chain: &mut Chain<Vec<u8>>, rng: &mut ChaCha8Rng) -> BTreeMap<(Month, &'static str), i64> {
+    let (mut figures, mut documents) = (BTreeMap::new(), BTreeMap::<Date, Vec<(Value, bool)>>::new());
+    let (mut shelf_quantity, mut unseen_loss, start_date) = (OPENING_DIESEL, 0, chain.ledger().date());
+    for day in 0..DAY_COUNT + 2 * MAX_DELAY_DAYS {
+        let date = start_date.add_days(day);
+        chain.append_date(date);
+        let mut add_figure = |column, quantity| *figures.entry((date.into(), column)).or_default() += quantity;
+        let (quantity, is_working_day) = (rng.random_range(1..100), day < DAY_COUNT);
+        let (mut request, column, sign) = match rng.random_range(0..4) {
+            0 => (json!({"kind": "receive", "occurred_on": date}), "received", 1),
+            1 => (json!({"kind": "write_off", "occurred_on": date}), "written_off", -1),
+            2 => (json!({"kind": "issue", "recipient": "generator-1", "occurred_on": date}), "issued", -1),
+            _ => (json!({"kind": "late_issue", "household": 7, "issued_on": date}), "issued", -1),
+        };
+        (request["item"], request["quantity"]) = ("diesel".into(), quantity.into());
+        let is_mistake = rng.random_ratio(1, 5);
+        if is_working_day {
+            let booking_date = date.add_days(rng.random_range(0..MAX_DELAY_DAYS) * rng.random_range(0..2));
+            documents.entry(booking_date).or_default().push((request, is_mistake));
+            let (change, loss) = (if is_mistake { 0 } else { quantity }, rng.random_range(0..3));
+            add_figure(column, change);
+            (shelf_quantity, unseen_loss) = (shelf_quantity + sign * change - loss, unseen_loss + loss);
+        }
+        for (mut request, is_mistake) in documents.remove(&date).unwrap_or_default() {
+            // A count is the last event of its day, and no goods move back when a mistake is reversed.
+            if request["kind"] == "reverse"
+                || request["occurred_on"] != json!(date) && request["issued_on"] != json!(date)
+            {
+                request["is_counted"] = true.into();
+            }
+            let sequence = chain.apply_request(0, "Bao", request);
+            if is_mistake {
+                let reversal = json!({"kind": "reverse", "target_sequence": sequence});
+                documents
+                    .entry(date.add_days(rng.random_range(1..MAX_DELAY_DAYS)))
+                    .or_default()
+                    .push((reversal, false));
+            }
+        }
+        if is_working_day && rng.random_ratio(1, 12) {
+            chain.apply_request(0, "Bao", create_count(shelf_quantity));
+            add_figure("count_adjustment", -std::mem::take(&mut unseen_loss));
+        }
+    }
+    figures
+}
+
+#[test]
+fn each_month_has_its_physical_movements_and_only_the_true_count_differences() {
+    let mut reclassified_count = 0;
+    for seed in 0..8 {
+        let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+        let figures = append_random_history(&mut chain, &mut ChaCha8Rng::seed_from_u64(seed));
+        let (archive, mut stock) = (open_archive(chain), OPENING_DIESEL);
+        for month in (1..=7).map(|number| format!("2025-{number:02}").parse().unwrap()) {
+            let columns = ["received", "issued", "written_off", "count_adjustment"];
+            let [received, issued, written_off, adjustment] =
+                columns.map(|it| *figures.get(&(month, it)).unwrap_or(&0));
+            let closing = stock + received - issued - written_off + adjustment;
+            let rows = build_monthly_report(&archive, month, Some(0)).unwrap().rows;
+            let rows = select_columns(&rows[4..5], "item,opening,received,issued,written_off,count_adjustment,closing");
+            assert_eq!(
+                rows,
+                [format!("diesel,{stock},{received},{issued},{written_off},{adjustment},{closing}")],
+                "seed {seed}, {month}"
+            );
+
+            let card = build_stock_card(&archive, Some(month), 0, "diesel").unwrap();
+            assert_eq!([card.opening, card.closing], [stock, closing].map(i128::from), "seed {seed}, {month}");
+            assert!(card.rows.is_sorted_by_key(|row| row.position.date));
+            assert!(card.rows.iter().all(|row| Month::from(row.position.date) == month));
+            reclassified_count += card.rows.iter().filter(|row| row.corrected_count.is_some()).count();
+
+            let rows = build_distribution_report(&archive, month, Some(0)).unwrap().rows;
+            assert_eq!(select_columns(rows, "quantity"), Vec::from_iter((issued > 0).then(|| issued.to_string())));
+            stock = closing;
+        }
+    }
+    assert!(reclassified_count > 100, "{reclassified_count}");
+}
+
+#[test]
+fn a_late_delivery_note_explains_the_surplus_of_the_count_after_it() {
+    let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+    chain.append_date("2025-01-31".parse().unwrap());
+    let count = chain.apply_request(0, "Bao", create_count(OPENING_DIESEL + 400 - 30));
+    chain.append_date("2025-02-03".parse().unwrap());
+    let receipt = json!({
+        "kind": "receive", "item": "diesel", "quantity": 400, "occurred_on": "2025-01-20", "supplier": "WFP", "reference": "DN-7",
+    });
+    chain.apply_request(0, "Amina", receipt);
+    chain.apply_request(0, "Bao", json!({"kind": "write_off", "item": "diesel", "quantity": 30, "is_counted": true}));
+    let (archive, [january, february]) = (open_archive(chain), ["2025-01", "2025-02"].map(|it| it.parse().unwrap()));
+
+    let rows = build_stock_card(&archive, Some(january), 0, "diesel").unwrap().rows;
+    let expected_rows = [
+        "2025-01-20,2025-02-03,receive,400,20400,WFP,DN-7,".to_owned(),
+        "2025-01-31,2025-02-03,write_off,-30,20370,,,".to_owned(),
+        "2025-01-31,2025-01-31,count_adjustment,370,20740,,,".to_owned(),
+        format!("2025-01-31,2025-02-03,count_adjustment,-400,20340,WFP,DN-7,{count}"),
+        format!("2025-01-31,2025-02-03,count_adjustment,30,20370,,,{count}"),
+    ];
+    assert_eq!(
+        select_columns(rows, "date,booked_on,movement,change,balance,supplier,reference,corrected_count"),
+        expected_rows
+    );
+    for (month, expected) in [(january, "400,30,0,20370,2025-01-31"), (february, "0,0,0,20370,")] {
+        let rows = build_monthly_report(&archive, month, Some(0)).unwrap().rows;
+        assert_eq!(
+            select_columns(&rows[4..5], "received,written_off,count_adjustment,closing,last_counted_on"),
+            [expected]
+        );
+    }
+
+    let rows = build_exception_report(&archive, february, None, |_, _| String::new()).unwrap().rows;
+    let expected_rows = [
+        format!("reclassification,-400,2025-01-31,count {count} had already reflected this receive"),
+        "write_off,30,2025-01-31,".to_owned(),
+        format!("reclassification,30,2025-01-31,count {count} had already reflected this write_off"),
+    ];
+    assert_eq!(select_columns(rows, "exception,quantity,occurred_on,detail"), expected_rows);
+
+    let mut rows = Vec::new();
+    let push_rows = |chunk| {
+        rows.extend(chunk);
+        Ok::<_, ArchiveError>(())
+    };
+    for_each_entry_chunk(&archive, None, Some(0), push_rows).unwrap();
+    let rows = select_columns(rows, "kind,occurred_on,supplier,reference,has_unbooked_documents");
+    assert_eq!(rows, ["count,,,,true", "receive,2025-01-20,WFP,DN-7,", "write_off,,,,"]);
+}
+
+#[test]
+fn a_recall_names_the_supplier_and_the_true_dates() {
+    let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+    chain.append_date("2025-02-03".parse().unwrap());
+    for mut request in [
+        json!({"kind": "receive", "expires_on": "2030-01-31", "occurred_on": "2025-01-20", "supplier": "IDA", "reference": "DN-8"}),
+        json!({"kind": "transfer", "counterparty": 1, "occurred_on": "2025-01-25"}),
+    ] {
+        (request["item"], request["lot"], request["quantity"]) = ("amoxicillin".into(), "A1".into(), 90.into());
+        chain.apply_request(0, "Amina", request);
+    }
+    let archive = open_archive(chain);
+    let rows = build_recall_report(&archive, "amoxicillin", &"A1".parse().unwrap()).unwrap();
+    let expected_rows =
+        ["2025-01-20,2025-02-03,receive,IDA,DN-8", "2025-01-25,2025-02-03,transfer_out,,", "2025-02-03,,in_transit,,"];
+    assert_eq!(select_columns(rows, "date,booked_on,movement,supplier,reference"), expected_rows);
+    let rows = build_monthly_report(&archive, "2025-01".parse().unwrap(), Some(1)).unwrap().rows;
+    assert_eq!(select_columns(&rows[6..], "item,in_transit"), ["amoxicillin,90"]);
+}
