@@ -15,12 +15,12 @@ TWIN_PROBABILITY = 0.01
 MAX_VISIT_ENTRIES = 5
 RESHUFFLE_INTERVAL_S = 150
 # A visit has three entries on average, so three quarters of the entries are issues.
-BASIC_WEIGHTS = {"visit": 50, "basket": 8, "receive": 8, "transfer": 8, "confirm": 7, "write_off": 3, "count": 3}
+BASIC_WEIGHTS = {"visit": 50, "basket": 8, "receive": 8, "transfer": 8, "confirm": 7, "write_off": 3, "count": 5}
 KIND_WEIGHTS = BASIC_WEIGHTS | {
     "supply": 8,
     "reverse": 4,
     "reverse_counted": 2,
-    "late_document": 2,
+    "late_document": 4,
     "late_issue": 2,
     "return": 2,
     "flag": 1,
@@ -138,7 +138,7 @@ class Workload:
                 return self.create_waybill_fields(depot, kind)
             case "count":
                 # A count without the statement meets the question.
-                is_stated = self.has_rule_version_4 and generator.random() < 0.5
+                is_stated = depot in self.counting_depots and generator.random() < 0.5
                 statement = {"has_unbooked_documents": generator.random() < 0.5} if is_stated else {}
                 return {"item": COUNTED_ITEM, "quantity": generator.randint(1, 600)} | statement
             case "late_document" if depot in self.counting_depots:

@@ -189,3 +189,36 @@ fn a_recall_names_the_supplier_and_the_true_dates() {
     let rows = build_monthly_report(&archive, "2025-01".parse().unwrap(), Some(1)).unwrap().rows;
     assert_eq!(select_columns(&rows[6..], "item,in_transit"), ["amoxicillin,90"]);
 }
+
+/// Returns the `columns` of depot 0's diesel in January, February and March.
+fn list_monthly_figures(chain: Chain<Vec<u8>>, columns: &str) -> [String; 3] {
+    let archive = open_archive(chain);
+    ["2025-01", "2025-02", "2025-03"].map(|month| {
+        let rows = build_monthly_report(&archive, month.parse().unwrap(), Some(0)).unwrap().rows;
+        select_columns(&rows[4..5], columns).remove(0)
+    })
+}
+
+#[test]
+fn reversal_of_a_replaced_count_corrects_both_differences() {
+    let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+    let mistyped_count = chain.apply_request(0, "Bao", create_count(2000));
+    chain.append_date("2025-02-10".parse().unwrap());
+    chain.apply_request(0, "Bao", create_count(19_990));
+    chain.append_date("2025-03-10".parse().unwrap());
+    chain.apply_request(0, "Bao", json!({"kind": "reverse", "target_sequence": mistyped_count, "is_counted": true}));
+    assert_eq!(list_monthly_figures(chain, "count_adjustment,closing"), ["0,20000", "-10,19990", "0,19990"]);
+}
+
+#[test]
+fn counted_load_arrives_before_the_count_and_goes_back_after_it() {
+    let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+    let transfer = json!({"kind": "transfer", "item": "diesel", "quantity": 400, "counterparty": 0});
+    let waybill = chain.apply_request(1, "Amina", transfer);
+    chain.append_date("2025-02-10".parse().unwrap());
+    chain.apply_request(0, "Bao", create_count(20_400));
+    chain.append_date("2025-03-10".parse().unwrap());
+    chain.apply_request(0, "Bao", json!({"kind": "return", "counterparty": 1, "waybill": waybill, "is_counted": true}));
+    let figures = list_monthly_figures(chain, "transfer_in,transfer_out,count_adjustment,closing,in_transit");
+    assert_eq!(figures, ["0,0,0,20000,400", "400,0,0,20400,0", "0,400,0,20000,0"]);
+}

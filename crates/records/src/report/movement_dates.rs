@@ -167,25 +167,41 @@ impl MovementDates {
         counts.filter(move |count| count.time.entry_time < time && count.reversal_time.is_none_or(|it| it >= time))
     }
 
+    /// Returns the count that `entry` reverses, if it is one of the goods of `movement`.
+    fn find_reversed_count(&self, entry: &CommittedEntry, movement: &Movement) -> Option<&Count> {
+        let (_, sequence) = entry.get_target_key()?;
+        self.iter_counts(entry, movement).rfind(|count| count.sequence == sequence)
+    }
+
     /// Returns the count whose difference the reclassified `movement` explains: the first one after its date. Without a
     /// date, only the last count is known to follow it.
     pub fn find_corrected_count(&self, entry: &CommittedEntry, movement: &Movement) -> Option<&Count> {
-        let find_next_count = |date| {
-            let same_day_count = self.iter_counts(entry, movement).rfind(|count| count.time.date == date);
-            same_day_count.or_else(|| self.iter_counts(entry, movement).find(|count| count.time.date > date))
+        let counts = || self.iter_counts(entry, movement);
+        let next_count = match self.find_reversed_count(entry, movement) {
+            Some(reversed_count) => counts().find(|count| count.sequence > reversed_count.sequence),
+            None => self.find_stated_date(entry).and_then(|date| {
+                counts().rfind(|count| count.time.date == date).or_else(|| counts().find(|it| it.time.date > date))
+            }),
         };
-        self.find_stated_date(entry).and_then(find_next_count).or_else(|| self.iter_counts(entry, movement).next_back())
+        next_count.or_else(|| counts().next_back())
     }
 
     pub fn get_time(&self, entry: &CommittedEntry, movement: &Movement) -> MovementTime {
         let time = self.get_stated_time(entry);
-        let has_same_goods =
-            |other: &Movement| (other.depot, other.item, &other.lot) == (movement.depot, movement.item, &movement.lot);
-        if entry.movements.iter().any(|other| is_reclassification(entry, other) && has_same_goods(other)) {
-            return match self.find_corrected_count(entry, movement) {
-                Some(count) if is_reclassification(entry, movement) => MovementTime { offset: 1, ..count.time },
-                Some(count) => time.min(MovementTime { offset: -1, ..count.time }),
-                None => time,
+        if is_reclassification(entry, movement) {
+            let count = self.find_corrected_count(entry, movement);
+            return count.map_or(time, |count| MovementTime { offset: 1, ..count.time });
+        }
+        let is_opposite = |other: &Movement| {
+            (other.depot, other.item, &other.lot) == (movement.depot, movement.item, &movement.lot)
+                && (other.quantity < 0) != (movement.quantity < 0)
+        };
+        if entry.movements.iter().any(|other| is_reclassification(entry, other) && is_opposite(other)) {
+            let reversed_count = self.find_reversed_count(entry, movement);
+            return match (reversed_count, self.find_corrected_count(entry, movement)) {
+                (Some(count), _) => MovementTime { offset: 1, ..count.time },
+                (None, Some(count)) => time.min(MovementTime { offset: -1, ..count.time }),
+                (None, None) => time,
             };
         }
         // A count that does not reflect a reversal has seen its target's goods, so they went back after that count.
