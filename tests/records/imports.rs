@@ -144,6 +144,7 @@ fn an_issue_to_a_replaced_card_is_not_made_late() {
     );
     assert!(expect_success(cluster.run_command_line(0, "import cards.csv")).starts_with("2 applied"));
     cluster.apply_operation("date", &format!("set-date {}", date.add_days(2)));
+    expect_success(cluster.run_command_line(0, &format!("date set {} 12:00", date.add_days(2))));
     cluster.write_file("issues.csv", &format!("date,kind,item,quantity,household\n{date},issue,rice,7,17\n"));
     let output = cluster.run_command_line(0, "import issues.csv --json");
     let result: Value = serde_json::from_slice(&output.stdout).unwrap();

@@ -55,7 +55,7 @@ fn officers_are_warned_and_can_move_a_suspended_depots_stock() {
     cluster.commit_entry(0, "lot", &receive);
     assert_eq!(cluster.collect_warnings("held", "recall-lot amoxicillin k7"), "");
     assert!(cluster.collect_warnings("mistyped", "recall-lot amoxicillin K1").contains("no depot holds lot K1"));
-    assert!(cluster.collect_warnings("date", "set-date 2099-01-01").contains("is not this computer's UTC date"));
+    assert!(cluster.collect_warnings("date", "set-date 2099-01-01").contains("is not this computer's date"));
     assert!(cluster.collect_warnings("removal", "remove-depot 5").contains("depot 5 has stock of 6 items"));
     expect_failure(cluster.run_command_line(0, "admin propose move-stock 5 0"), "depot 5 is active");
     expect_failure(cluster.run_command_line(0, "admin propose resume-depots 5"), "depot 5 is not suspended");

@@ -191,6 +191,7 @@ impl Story {
         // Two more days make it another calendar month as well.
         let date = self.cluster.directory().genesis().parameters().start_date.add_days(RICE_PERIOD_DAYS + 2);
         self.cluster.apply_operation("date", &format!("set-date {date}"));
+        expect_success(self.cluster.run_command_line(0, &format!("date set {date} 12:00")));
         expect_applied(self.cluster.commit_entry(0, "next-period", &create_issue(REPLACEMENT_CARD, FAMILY_RATION)));
         date
     }

@@ -115,10 +115,13 @@ fn set_back_that_is_undone_leaves_the_months_as_they_were() {
     for (rule_version, is_undone_by_depots, wrong_dates) in [
         (1, false, &["2025-01-03"][..]),
         (2, false, &["2025-01-03"]),
-        (RULE_VERSION, false, &["2025-01-03"]),
-        (RULE_VERSION, true, &["2025-01-03"]),
+        (3, false, &["2025-01-03"]),
+        (3, true, &["2025-01-03"]),
+        (3, false, &["2025-02-20", "2025-01-03"]),
+        (3, false, &["2025-01-03", "2025-03-01", "2025-01-03"]),
+        (3, false, &["2030-03-01", "2025-01-03"]),
+        // Version 4 rejects these set-backs.
         (RULE_VERSION, false, &["2025-02-20", "2025-01-03"]),
-        (RULE_VERSION, false, &["2025-01-03", "2025-03-01", "2025-01-03"]),
         (RULE_VERSION, false, &["2030-03-01", "2025-01-03"]),
     ] {
         let mut chain = create_chain(rule_version);
@@ -133,6 +136,7 @@ fn set_back_that_is_undone_leaves_the_months_as_they_were() {
         chain.apply_request(0, "bao", json!({"kind": "count", "item": "diesel", "quantity": 5}));
         match is_undone_by_depots {
             true => chain.append_date(parse_date("2025-03-01")),
+            false if rule_version >= 4 => chain.append_true_date(parse_date("2025-03-01")),
             false => chain.append_operation(Operation::SetDate(parse_date("2025-03-01"))),
         }
         let archive = open_archive(chain);
@@ -149,7 +153,7 @@ fn set_back_that_is_undone_leaves_the_months_as_they_were() {
 
 #[test]
 fn set_back_to_the_date_that_ended_an_overshoot_is_undone_too() {
-    let mut chain = create_chain(RULE_VERSION);
+    let mut chain = create_chain(3);
     let dates = ["02-10", "05-10", "01-06", "02-10", "03-12", "04-11", "02-10", "04-11"];
     for (date, quantity) in dates.into_iter().zip([0, 0, 0, 10, 20, 30, 0, 0]) {
         chain.append_operation(Operation::SetDate(parse_date(&format!("2025-{date}"))));
@@ -165,9 +169,11 @@ fn set_back_to_the_date_that_ended_an_overshoot_is_undone_too() {
 
 #[test]
 fn late_issue_counts_in_one_month_whatever_its_date() {
-    // A return to the same date undoes the set-back.
-    for (later_date, is_undone) in [("2025-02-10", false), ("2025-02-02", true)] {
-        let mut chain = create_chain(RULE_VERSION);
+    // Under rule version 3, a return to the same date undoes the set-back.
+    for (rule_version, later_date, is_undone) in
+        [(3, "2025-02-10", false), (3, "2025-02-02", true), (RULE_VERSION, "2025-02-02", false)]
+    {
+        let mut chain = create_chain(rule_version);
         chain.append_operation(Operation::SetLateIssues(Some(LateIssuePolicy {
             max_age_days: 90,
             ..Default::default()
@@ -176,7 +182,7 @@ fn late_issue_counts_in_one_month_whatever_its_date() {
         chain.append_operation(Operation::SetDate(parse_date("2025-02-02")));
         chain.apply_request(0, "bao", create_late_issue("2025-02-02"));
         for date in ["2025-01-01", later_date, "2025-03-02"] {
-            chain.append_operation(Operation::SetDate(parse_date(date)));
+            chain.append_true_date(parse_date(date));
         }
         let archive = open_archive(chain);
         let expected_row = Some((1, 1, "20".to_owned()));
@@ -261,7 +267,7 @@ fn exceptions_name_no_operation_that_a_corrected_date_has_taken_back() {
         let nonce = chain.ledger().get_admin_view().next_nonce;
         let effective_height = Proposal::encode_effective_date(parse_date("2025-01-10"));
         chain.submit_proposal(Operation::RestoreCard { card: Card::Number(9) }, effective_height);
-        dates.iter().for_each(|date| chain.append_operation(Operation::SetDate(parse_date(date))));
+        dates.iter().for_each(|date| chain.append_true_date(parse_date(date)));
         let rows = list_exceptions(&open_archive(chain), "2025-01".parse().unwrap());
         let rows = rows.iter().filter(|row| row.exception == ExceptionKind::CardReplacement);
         assert_eq!(Vec::from_iter(rows.map(|row| row.reversed_by_operation)), [is_undone.then_some(nonce); 2]);
@@ -287,6 +293,7 @@ fn append_random_event(chain: &mut Chain<Vec<u8>>, random: &mut ChaCha8Rng) {
         5 => Operation::ClearHomeDepot { card: Card::Number(card) },
         6 => Operation::RestoreCard { card: Card::Number(card) },
         7 => Operation::UndoDepots { depots: vec![depot], since: date },
+        8 if chain.ledger().rule_version() >= 4 => return chain.append_true_date(date),
         8 => Operation::SetDate(date),
         9 => Operation::RestoreAllowance { card: Card::Number(card), item: "beans".into() },
         10 => return chain.append_date(date),
@@ -354,8 +361,11 @@ fn any_wrong_dates_that_officers_undo_leave_the_months() {
         })
     });
     let mut failures = Vec::new();
-    for (wrong_dates, has_daily_steps) in sequences.flat_map(|dates| [(dates.clone(), false), (dates, true)]) {
-        let mut chain = create_chain(RULE_VERSION);
+    let variants = [(3, false), (3, true), (RULE_VERSION, false)];
+    for (wrong_dates, (rule_version, has_daily_steps)) in
+        sequences.flat_map(|dates| variants.map(|it| (dates.clone(), it)))
+    {
+        let mut chain = create_chain(rule_version);
         let issue_diesel = |chain: &mut Chain<_>, quantity: u64| {
             let issue = json!({"kind": "issue", "item": "diesel", "quantity": quantity, "recipient": "clinic-1"});
             chain.apply_request(0, "amina", issue);
@@ -368,6 +378,9 @@ fn any_wrong_dates_that_officers_undo_leave_the_months() {
         }
         for date in wrong_dates.iter().chain(&["04-11"]) {
             chain.submit_proposal(Operation::SetDate(parse_date(&format!("2025-{date}"))), 0);
+            if rule_version >= 4 {
+                chain.append_date(parse_date("2025-04-11"));
+            }
             issue_diesel(&mut chain, 1);
         }
         let archive = open_archive(chain);

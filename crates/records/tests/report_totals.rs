@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use slotledger_ledger::{Card, Date, Operation, Registration};
+use slotledger_ledger::{Card, Date, Genesis, Operation, RULE_VERSION, Registration};
 use slotledger_records::{
     archive::{Archive, ArchiveError},
     report::{
@@ -64,8 +64,11 @@ impl Generator {
             size: card as u8,
             home_depot: Some(card as u16 % 2),
         });
+        let mut parameters = create_genesis(DEPOT_COUNT, households.collect()).parameters().clone();
+        // Only earlier rules accept a mistaken set-back.
+        parameters.rule_version = if seed.is_multiple_of(3) { 3 } else { RULE_VERSION };
         let mut generator = Self {
-            chain: Chain::new(Vec::new(), &create_genesis(DEPOT_COUNT, households.collect())),
+            chain: Chain::new(Vec::new(), &Genesis::from_parameters(parameters).unwrap()),
             random: ChaCha8Rng::seed_from_u64(seed),
             cards: (1..=HOUSEHOLD_COUNT).collect(),
             waybills: Vec::new(),
@@ -193,6 +196,10 @@ impl Generator {
         if self.is_date_mistaken || date > old_date && self.set_backs.iter().any(is_return) {
             return;
         }
+        if date < old_date && self.chain.ledger().rule_version() >= 4 {
+            // Rule version 4 needs the depots' reports first.
+            self.chain.append_date(date);
+        }
         match is_by_officers {
             true => self.chain.submit_proposal(Operation::SetDate(date), 0),
             false => self.chain.append_date(date),
@@ -209,6 +216,10 @@ impl Generator {
     fn append_mistaken_date(&mut self, wrong_date: Date) {
         let date = self.chain.ledger().date();
         self.chain.append_operation(Operation::SetDate(wrong_date));
+        // Rule version 4 rejects it.
+        if self.chain.ledger().rule_version() >= 4 && self.chain.ledger().date() == date {
+            return;
+        }
         self.append_marker(MISTAKE_START_MARKER);
         self.is_date_mistaken = true;
         (0..self.random.random_range(0..6)).for_each(|_| self.append_event());

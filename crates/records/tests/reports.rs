@@ -113,13 +113,14 @@ fn exported_entries_include_rejections_and_each_line_of_a_basket() {
 
 #[test]
 fn blocks_with_a_corrected_date_belong_to_the_month_of_the_correction() {
-    // Unless the depots confirm the correction, their next date undoes it.
-    for (reported_dates, expected) in [(&["2025-01-20", "2025-02-01"][..], [5, 0]), (&["2025-02-01"], [0, 5])] {
+    // Unless the depots report the earlier date, the ledger rejects the set-back.
+    for (reported_date, expected) in [("2025-01-20", [5, 0]), ("2025-02-20", [0, 5])] {
         let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
         chain.append_date("2025-02-20".parse().unwrap());
         chain.append_request(0, json!({"kind": "receive", "item": "rice", "quantity": 5}));
+        chain.append_date(reported_date.parse().unwrap());
         chain.append_operation(Operation::SetDate("2025-01-20".parse().unwrap()));
-        reported_dates.iter().for_each(|date| chain.append_date(date.parse().unwrap()));
+        chain.append_date("2025-02-01".parse().unwrap());
         let archive = open_archive(chain);
         let get_received =
             |month| build_monthly_report(&archive, parse_month(month), Some(0)).unwrap().rows[0].received;

@@ -8,7 +8,7 @@ use slotledger_crypto::NodeIndex;
 use crate::{Committee, Date};
 
 /// Reports move the date by at most this at once. A clock that is further ahead has more likely been reset.
-pub const MAX_REPORTED_ADVANCE_DAYS: u16 = 92;
+const MAX_REPORTED_ADVANCE_DAYS: u16 = 92;
 
 /// The members' reports. It exists from the first block of rule version 4.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,7 +14,6 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use serde::{Serialize, de::DeserializeOwned};
 
-pub use self::dates::MAX_REPORTED_ADVANCE_DAYS;
 use self::trie::Key;
 pub(crate) use self::{
     counts::*,

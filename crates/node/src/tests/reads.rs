@@ -230,7 +230,7 @@ fn late_issue_from_before_the_first_issue_adds_no_observed_day() {
 }
 
 #[test]
-fn days_of_cover_are_unchanged_by_a_set_back_that_officers_undo() {
+fn days_of_cover_are_unchanged_by_a_mistyped_set_back() {
     for has_gap in [false, true] {
         let mut depot = Depot::new();
         depot.append_requests(2, &[create_diesel_issue(10)]);
@@ -244,7 +244,7 @@ fn days_of_cover_are_unchanged_by_a_set_back_that_officers_undo() {
         depot.append_block(Vec::new());
         depot.set_day(70);
         let sequence = depot.append_requests(2, &[create_diesel_issue(3000), create_diesel_issue(4)]);
-        depot.set_day(1);
+        depot.append_operation(Operation::SetDate(depot.ledger.start_date().add_days(1)));
         depot.set_day(70);
         depot.append_requests(2, &[create_reversal(sequence + 1)]);
         depot.store_blocks();

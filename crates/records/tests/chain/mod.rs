@@ -90,6 +90,14 @@ impl<W: Write> Chain<W> {
         );
     }
 
+    /// Appends the officers' change to `date`, which every depot reports first if it is a set-back.
+    pub fn append_true_date(&mut self, date: slotledger_ledger::Date) {
+        if date < self.ledger().date() {
+            self.append_date(date);
+        }
+        self.append_operation(Operation::SetDate(date));
+    }
+
     /// Appends a signed block in which depot 0 submits `operation`.
     pub fn append_operation(&mut self, operation: Operation) {
         self.append_proposal(operation, 0);

@@ -6,7 +6,7 @@
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, EncodedEntry, Ledger};
 
-use super::sources::STATEMENT_TIMEOUT_US;
+use super::sources::{MAX_CLOCK_SKEW_US, STATEMENT_TIMEOUT_US};
 use super::{Calendar, DateAnswer, DateRefusal, HostClock};
 
 /// The dates that may be today's. They include the ledger's and at least one other.
@@ -59,14 +59,16 @@ impl Calendar {
             .is_some_and(|it| it.is_stated && it.date == ledger_date && now_us - it.seen_us < STATEMENT_TIMEOUT_US);
         // No number of clocks overrules a person who has stated a later date.
         let is_contradicted = status.disputing_date.is_some() || statement.is_some_and(|it| it.date > ledger_date);
+        // Clocks that are some minutes slow still confirm yesterday.
+        let has_just_passed_midnight = || self.get_shifted_date(ledger, clock, -MAX_CLOCK_SKEW_US) == Some(ledger_date);
         let is_accepted = match own_date {
             Some(date) if date < ledger_date => false,
             Some(date) if date == ledger_date => status.disputing_date.is_none() || is_confirmed || is_stated,
-            Some(_) => is_confirmed && !is_contradicted,
+            Some(_) => is_confirmed && !is_contradicted && !has_just_passed_midnight(),
             None => (is_confirmed || is_set_by_officers) && !is_contradicted,
         };
         (!is_accepted).then(|| PossibleDates {
-            first_date: own_date.unwrap_or(ledger_date).min(ledger_date),
+            first_date: own_date.unwrap_or(ledger.start_date()).min(ledger_date),
             last_date: own_date.unwrap_or(Date::MAX).max(status.disputing_date.unwrap_or(ledger_date)),
         })
     }

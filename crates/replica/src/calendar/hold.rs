@@ -58,13 +58,15 @@ impl Calendar {
             report = self.create_report(ledger, depot, clock.monotonic_us);
         }
         let possible_dates = self.find_possible_dates(ledger, clock);
+        let own_date = self.get_own_date(ledger, clock).map(|(date, _)| date);
+        let is_ledger_ahead = own_date.is_some_and(|date| date < ledger.date());
         let must_wait = |pending: &&PendingEntry| {
             let is_overdue = pending.ticket <= self.overdue_ticket
                 || clock.unix_ms.abs_diff(pending.submitted_unix_ms) >= MIN_HOLD_AGE_MS;
             // An entry of the last minute may still have the date of its submission. Holding those at midnight would make
             // every depot refuse the block that has them.
             possible_dates.is_some_and(|dates| {
-                (is_overdue || dates.first_date < ledger.date()) && dates.affects_entry(ledger, depot, &pending.entry)
+                (is_overdue || is_ledger_ahead) && dates.affects_entry(ledger, depot, &pending.entry)
             })
         };
         let hold = pending_entries
@@ -72,16 +74,13 @@ impl Calendar {
             .find(must_wait)
             .map(|it| Hold { first_ticket: it.ticket, date_report: report.take() });
         self.is_queue_held = hold.is_some() && is_running;
-        let own_date = self.get_own_date(ledger, clock).map(|(date, _)| date);
         let max_date = own_date.map_or(Date::MAX, |date| self.get_max_date(ledger, date, clock));
         (Review { hold, max_date, local_date: possible_dates.and(own_date) }, report)
     }
 
     /// Returns the ledger's date or `own_date`, or the next day if other depots may be about to pass midnight.
     fn get_max_date(&self, ledger: &Ledger, own_date: Date, clock: HostClock) -> Date {
-        let (unix_ms, monotonic_us) =
-            (clock.unix_ms + MAX_CLOCK_SKEW_US as u64 / 1000, clock.monotonic_us + MAX_CLOCK_SKEW_US);
-        let later_date = self.get_own_date(ledger, HostClock { unix_ms, monotonic_us, ..clock }).map(|(date, _)| date);
+        let later_date = self.get_shifted_date(ledger, clock, MAX_CLOCK_SKEW_US);
         later_date.filter(|&date| date == own_date.add_days(1)).unwrap_or(own_date).max(ledger.date())
     }
 }

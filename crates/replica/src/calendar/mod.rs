@@ -137,6 +137,13 @@ impl Calendar {
         ledger.create_date_report(depot, self.own_date).or_else(create_elapsed_day_report)
     }
 
+    /// Returns the depot's date `offset_us` after `clock`.
+    fn get_shifted_date(&self, ledger: &Ledger, clock: HostClock, offset_us: i64) -> Option<Date> {
+        let (unix_ms, monotonic_us) =
+            (clock.unix_ms.saturating_add_signed(offset_us / 1000), clock.monotonic_us + offset_us);
+        self.get_own_date(ledger, HostClock { unix_ms, monotonic_us, ..clock }).map(|(date, _)| date)
+    }
+
     /// Returns the start of the settling time, unless the depot's date has changed or reviews have stopped since.
     fn get_settling_start_us(&self, own_date: Option<Date>, now_us: i64) -> Option<i64> {
         let is_reviewed = self.running_us.is_some_and(|running_us| now_us - running_us <= MAX_REVIEW_GAP_US);

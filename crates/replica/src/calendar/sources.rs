@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use slotledger_ledger::{Date, Ledger, MAX_REPORTED_ADVANCE_DAYS};
+use slotledger_ledger::{Date, Ledger};
 
+/// 2024-01-01. A clock that shows an earlier date has been reset.
+const FIRST_PLAUSIBLE_DATE: Date = Date::from_epoch_days(19_723);
 /// A device is signed in for this long after its last request.
 const DEVICE_TIMEOUT_US: i64 = 600_000_000;
 /// A date that was stated without the time of day counts for this long, since midnight may follow at any moment.
@@ -58,10 +60,12 @@ impl Reading {
         ledger.catalog().utc_offset.get_date(self.unix_ms.saturating_add_signed((time_us - self.monotonic_us) / 1000))
     }
 
-    /// Returns the date at `time_us`, or `None` if the clock has been reset. The ledger has no date before its start.
+    /// Returns the date at `time_us`, or `None` if the clock is evidently wrong. A ledger may be founded ahead of its
+    /// `start_date`, which then stands for the days before it.
     fn get_date(self, ledger: &Ledger, time_us: i64) -> Option<Date> {
         let (date, start_date) = (self.get_shown_date(ledger, time_us), ledger.start_date());
-        (date.add_days(MAX_REPORTED_ADVANCE_DAYS) >= start_date).then_some(date.max(start_date))
+        let awaits_start = ledger.date() == start_date && date >= FIRST_PLAUSIBLE_DATE;
+        (date >= start_date || awaits_start).then_some(date.max(start_date))
     }
 }
 

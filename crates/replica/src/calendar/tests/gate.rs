@@ -179,3 +179,25 @@ fn depot_with_a_correct_clock_holds_its_queue_while_the_date_is_ahead_and_then_g
     valley.submit_request(0, create_ration("rice", 1), None).unwrap();
     assert_eq!(valley.run_for(10), [Outcome::Applied]);
 }
+
+#[test]
+fn slow_clocks_confirm_nothing_to_a_depot_that_has_just_passed_midnight() {
+    let mut valley = Valley::new(7, 2);
+    valley.lies = vec![Entry::Calendar { date: get_date(0) }];
+    valley.hosts[2..].iter_mut().for_each(|host| host.error_ms = -300_000);
+    valley.now_ms = DAY_MS;
+    valley.run_for(120);
+    assert!(valley.ledger.get_date_status().is_confirmed);
+    assert_ne!(valley.submit_ration(0, None), "accepted");
+    valley.run_for(190);
+    assert_eq!((valley.get_ledger_day(), valley.submit_ration(0, None)), (1, "accepted"));
+}
+
+#[test]
+fn depot_with_a_correct_clock_asks_nothing_in_a_stall_across_midnight() {
+    let mut valley = Valley::new(7, 0);
+    valley.run_for(10);
+    valley.now_ms = DAY_MS;
+    (0..100).for_each(|_| valley.stall_tick());
+    assert_eq!(valley.submit_ration(0, None), "waits");
+}

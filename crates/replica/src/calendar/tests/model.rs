@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use slotledger_ledger::{Batch, Beneficiary, Entry, RULE_VERSION};
 
-use super::valley::{Commit, DAY_MS, HOUR_MS, TICK_MS, Valley, create_ration, get_date};
+use super::valley::{Commit, DAY_MS, HOUR_MS, Host, TICK_MS, Valley, create_ration, get_date};
 use crate::calendar::DateRefusal;
 
 const STEP_COUNT: usize = 120;
@@ -42,8 +42,10 @@ struct Totals {
     right_count: usize,
     /// The entries that waited in the queue across a midnight, and had the right outcome.
     held_count: usize,
-    /// The entries under a false date that the depot's own wrong clock showed, or that officers had just stated.
+    /// The entries under a false date that the depot's own wrong clock showed, or that officers have mistyped.
     excused_count: usize,
+    /// The entries under yesterday's date in the first minutes of a day, which slow clocks have not reached.
+    slow_midnight_count: usize,
     question_count: usize,
     /// The refusals after the ledger had had a minute to settle.
     late_refusal_count: usize,
@@ -122,7 +124,6 @@ impl<'a> History<'a> {
             (self.rng.random_range(0..6), self.get_true_day() - [1, 2, 40][self.rng.random_range(0..3)]);
         for tick in 0..TICKS_PER_STEP {
             self.valley.lies = self.create_lies(strategy, mistyped_day);
-            // A depot learns that the ledger's date is false only from its clocks, its supervisor or the other depots.
             if tick == 12 && is_daytime {
                 self.run_officers(mistyped_day);
             }
@@ -205,7 +206,7 @@ impl<'a> History<'a> {
     }
 
     fn run_tick(&mut self) {
-        let (rng, delays) = (&mut self.rng, &mut self.delays);
+        let (previous_day, rng, delays) = (self.valley.get_ledger_day(), &mut self.rng, &mut self.delays);
         let commits = self.valley.run_tick(|depot| {
             delays[depot] = if delays[depot] < MAX_DELAY_TICKS && rng.random() { delays[depot] + 1 } else { 0 };
             delays[depot] == 0
@@ -214,37 +215,55 @@ impl<'a> History<'a> {
         if ledger_day > true_day && self.mistake_ms.is_none() {
             self.totals.failures.push(format!("on day {true_day}, the ledger is on day {ledger_day}"));
         }
-        commits.iter().for_each(|commit| self.check_commit(commit));
+        commits.iter().for_each(|commit| self.check_commit(commit, previous_day));
     }
 
-    fn check_commit(&mut self, Commit { depot, entry, submitted_ms, outcome }: &Commit) {
+    fn check_commit(&mut self, Commit { depot, entry, submitted_ms, outcome }: &Commit, previous_day: i64) {
         let Entry::Issue { beneficiary: Beneficiary::Household(card), lines } = entry.decode() else { unreachable!() };
         let (now_ms, ledger_day, line) = (self.valley.now_ms, self.valley.get_ledger_day(), &lines[0]);
+        let expiry_day = line.lot.as_ref().map(|lot| lot.to_string().parse::<i64>().unwrap());
+        // What the result depends on: the ration period, or whether the lot is usable.
+        let classify_day = |day: i64| match expiry_day {
+            Some(expiry_day) => i64::from(day <= expiry_day),
+            None => day / RATIONS[usize::from(line.item)].1,
+        };
         // An entry of the minute before midnight may have either day.
-        let is_prompt = now_ms - submitted_ms < 60_000 && submitted_ms / DAY_MS == ledger_day;
-        let true_day = if is_prompt { ledger_day } else { now_ms / DAY_MS };
-        let (is_same_result, is_due) = match RATIONS.get(usize::from(line.item)) {
-            Some((_, period_days)) => {
-                let period = true_day / period_days;
-                (ledger_day / period_days == period, self.collections.insert((card, line.item, period)))
-            }
-            None => {
-                let expiry_day: i64 = line.lot.as_ref().unwrap().to_string().parse().unwrap();
-                ((ledger_day <= expiry_day) == (true_day <= expiry_day), true_day <= expiry_day)
-            }
+        let is_prompt =
+            now_ms - submitted_ms < 60_000 && classify_day(submitted_ms / DAY_MS) == classify_day(ledger_day);
+        let true_day = if is_prompt { submitted_ms / DAY_MS } else { now_ms / DAY_MS };
+        let is_same_result = classify_day(ledger_day) == classify_day(true_day);
+        let is_due = match expiry_day {
+            Some(expiry_day) => true_day <= expiry_day,
+            None => self.collections.insert((card, line.item, classify_day(true_day))),
         };
         let error_ms = self.clock_errors_ms[*depot];
-        let shows_false_date =
-            [now_ms, *submitted_ms].iter().any(|it| error_ms != 0 && ((it + error_ms) / DAY_MS).max(0) == ledger_day);
-        let is_stated =
-            !self.valley.hosts[*depot].has_chip && self.mistake_ms.is_some_and(|it| now_ms - it < HOUR_MS + 60_000);
-        if !is_same_result && (shows_false_date || is_stated) {
+        let shows_false_date = [now_ms, *submitted_ms].iter().any(|time_ms| {
+            let shown_class = classify_day(((time_ms + error_ms) / DAY_MS).max(0));
+            error_ms != 0 && [ledger_day, previous_day].map(classify_day).contains(&shown_class)
+        });
+        // Restarts cost a clock without a chip some minutes, by which it and its reports pass midnight late.
+        let is_slow =
+            |host: &Host| (submitted_ms % DAY_MS - 30_000..=600_000).contains(&-host.error_ms) && host.error_ms < 0;
+        if ledger_day + 1 == true_day && !is_same_result && self.valley.hosts.iter().any(is_slow) {
+            self.totals.slow_midnight_count += 1;
+            self.excused_cards.insert(card);
+            return;
+        }
+        // A day after a mistyped date, the depots without a source advance it again, which may meet an entry on air.
+        let is_overtaken = self.mistake_ms.is_some() && ledger_day != previous_day;
+        let is_stated = (!self.valley.hosts[*depot].has_chip || error_ms != 0)
+            && self.mistake_ms.is_some_and(|it| now_ms - it < HOUR_MS + 60_000);
+        if !is_same_result && (shows_false_date || is_stated || is_overtaken) {
             self.totals.excused_count += 1;
             self.excused_cards.insert(card);
         } else if !is_same_result || outcome.is_applied() != is_due && !self.excused_cards.contains(&card) {
-            self.totals
-                .failures
-                .push(format!("on day {true_day}, under day {ledger_day}, depot {depot}: {entry:?}: {outcome:?}"));
+            let (valley, time_s, age_s) = (&self.valley, now_ms % DAY_MS / 1000, (now_ms - submitted_ms) / 1000);
+            let own_date = valley.hosts[*depot].calendar.get_own_date(&valley.ledger, valley.read_clock(*depot));
+            self.totals.failures.push(format!(
+                "on day {true_day} at {time_s} s, under day {ledger_day}, depot {depot} with {own_date:?}, \
+                 after {age_s} s: {:?}, {entry:?}, {outcome:?}",
+                valley.ledger.get_date_status()
+            ));
         } else {
             self.totals.right_count += 1;
             self.totals.held_count += usize::from(submitted_ms / DAY_MS != true_day);
@@ -279,8 +298,8 @@ fn check_profile(profile: Profile) -> Totals {
 
 #[test]
 fn liars_neither_move_the_date_nor_stop_depots_with_correct_clock_chips() {
-    let Totals { question_count, late_refusal_count, excused_count, .. } = check_profile(CHIPS);
-    assert_eq!([question_count, late_refusal_count, excused_count], [0; 3]);
+    let Totals { question_count, late_refusal_count, excused_count, slow_midnight_count, .. } = check_profile(CHIPS);
+    assert_eq!([question_count, late_refusal_count, excused_count, slow_midnight_count], [0; 4]);
 }
 
 #[test]
