@@ -70,6 +70,9 @@ pub(crate) struct CutOff {
     pub uncertain_entry_count: u64,
     /// The later entries that also precede it, in ascending order.
     pub counted_ranges: Vec<Range<u64>>,
+    /// From this sequence number on, the fields above count only the entries of clients. Those were pending, so entries
+    /// that their node generates may overtake them.
+    pub first_pending_sequence: Option<u64>,
     /// The change of the stock.
     pub difference: Option<i64>,
     /// The sum of the booked movements that follow the count.
@@ -220,6 +223,7 @@ fn write_count_facts(writer: &mut FieldWriter, facts: &CountFacts) {
         for bound in cut_off.counted_ranges.iter().flat_map(|range| [range.start, range.end]) {
             writer.write_golomb(OFFSET_ORDER, bound - std::mem::replace(&mut previous_bound, bound));
         }
+        writer.write_option(cut_off.first_pending_sequence, |writer, it| writer.write_golomb(SEQUENCE_ORDER, it));
         for change in [cut_off.difference, cut_off.later_change] {
             writer.write_option(change, |writer, change| {
                 writer.write_flag(change < 0);
@@ -252,6 +256,7 @@ fn read_cut_off(reader: &mut FieldReader) -> Result<CutOff, DecodeError> {
     };
     let counted_ranges =
         (0..range_count).map(|_| Ok(read_bound()?..read_bound()?)).collect::<Result<_, DecodeError>>()?;
+    let first_pending_sequence = reader.read_option(|reader| reader.read_golomb(SEQUENCE_ORDER, "sequence"))?;
     let mut read_change = || {
         reader.read_option(|reader| {
             let sign = if reader.read_flag()? { -1 } else { 1 };
@@ -259,5 +264,5 @@ fn read_cut_off(reader: &mut FieldReader) -> Result<CutOff, DecodeError> {
         })
     };
     let (difference, later_change) = (read_change()?, read_change()?);
-    Ok(CutOff { end_sequence, uncertain_entry_count, counted_ranges, difference, later_change })
+    Ok(CutOff { end_sequence, uncertain_entry_count, counted_ranges, first_pending_sequence, difference, later_change })
 }

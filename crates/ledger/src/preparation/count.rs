@@ -67,7 +67,9 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         }
         let first_new_index = last_count.map_or(0, |count| count.external_change_count);
         for (index, change) in changes.iter_changes(line.lot.as_ref()) {
-            let is_in_window = window.as_ref().is_some_and(|window| change.end_sequence >= window.end_sequence);
+            let is_in_window = window
+                .as_ref()
+                .is_some_and(|window| self.ledger.correct_date(change.date.date, change.date.epoch) >= window.dates.0);
             match (change.kind, &window) {
                 (ExternalChangeKind::CancelledLoad { waybill }, _)
                     if has_unbooked_documents && (is_in_window || index >= first_new_index) =>
@@ -75,7 +77,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                     let load = (change.other_depot, waybill, change.quantity);
                     ordering.later_change -= self.get_included_load(line, FIRST_OTHER_ID + index, load)?;
                 }
-                (ExternalChangeKind::Arrival, Some(window)) if is_in_window => {
+                (ExternalChangeKind::Arrival, Some(window)) => {
                     self.order_stock_move(line, (index, change), window, has_unbooked_documents, &mut ordering);
                 }
                 _ => {}
@@ -108,13 +110,21 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let difference = i128::from(line.quantity) + ordering.later_change - i128::from(stock);
         let convert_change = |change: i128| i64::try_from(change).map_err(|_| Rejection::StockOverflow);
         let depends_on_preceding = window.is_none() || ordering.has_preceding_pending_entry;
-        let (end_sequence, uncertain_end_sequence) =
-            window.map_or((u64::MAX, u64::MAX), |window| (window.end_sequence, window.uncertain_end_sequence));
-        let next_sequence = self.ledger.get_next_sequence(self.depot);
+        let (next_sequence, first_pending_sequence) =
+            (self.ledger.get_next_sequence(self.depot), self.committed_ledger.get_next_sequence(self.depot));
+        let is_system = |entry: &&PastEntry| entry.entry.as_ref().is_some_and(|entry| entry.decode().is_system());
+        let system_entries = Vec::from_iter(self.queued_entries.iter().filter(is_system));
+        let convert_bound = |bound: u64| bound - system_entries.iter().filter(|it| it.sequence < bound).count() as u64;
+        let bounds = window.map_or([next_sequence; 2], |window| [window.end_sequence, window.uncertain_end_sequence]);
+        let [end_sequence, uncertain_end_sequence] = bounds.map(convert_bound);
+        let ranges = list_counted_ranges(&ordering.entries).into_iter();
+        let counted_ranges = Vec::from_iter(ranges.map(|range| convert_bound(range.start)..convert_bound(range.end)));
+        let last_bound = counted_ranges.last().map_or(0, |range| range.end).max(uncertain_end_sequence);
         Ok(Some(CutOff {
-            end_sequence: end_sequence.min(next_sequence),
+            end_sequence,
             uncertain_entry_count: uncertain_end_sequence - end_sequence,
-            counted_ranges: list_counted_ranges(&ordering.entries),
+            counted_ranges,
+            first_pending_sequence: Some(first_pending_sequence).filter(|&sequence| sequence < last_bound),
             difference: (!depends_on_preceding || ordering.has_following_pending_entry)
                 .then(|| convert_change(difference))
                 .transpose()?,
@@ -146,7 +156,8 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                 };
                 (!window.entries.iter().chain(&self.queued_entries).any(is_booked_since)).then_some(true)
             }
-            _ if bounds.0 > last_bounds.1 => Some(true),
+            // A stock move may have overtaken the pending entries that a sheet counts.
+            _ if bounds.0 > last_bounds.1 && is_count => Some(true),
             _ if bounds.1 < last_bounds.0 => Some(false),
             _ if window.dates.0 > last_count.dates.1 => Some(true),
             _ if window.dates.1 < last_count.dates.0 => Some(false),
@@ -287,11 +298,12 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
     ) {
         let (id, catalog) = (FIRST_OTHER_ID + index, self.ledger.catalog());
         let date: Date = self.ledger.correct_date(change.date.date, change.date.epoch);
-        let is_uncertain = change.end_sequence <= window.uncertain_end_sequence && date <= window.dates.1;
-        let order = match date < window.dates.0 {
-            true => Some(true),
-            false => (!is_uncertain && !has_unbooked_documents).then_some(false),
-        };
+        let (has_sheet, has_date) = (self.request.after_sequence.is_some(), self.request.counted_on.is_some());
+        // A sheet also counts the entries that were pending, and the move may have overtaken those.
+        let is_booked_before = date < window.dates.0 || !has_sheet && change.end_sequence < window.end_sequence;
+        let is_booked_after =
+            date > window.dates.1 || (has_sheet || !has_date) && change.end_sequence > window.uncertain_end_sequence;
+        let order = is_booked_before.then_some(true).or((is_booked_after && !has_unbooked_documents).then_some(false));
         match self.request.find_listed_answer(id).or(order).or(self.request.get_general_answer()) {
             Some(true) => {}
             Some(false) => ordering.later_change += change.get_change(),

@@ -4,8 +4,13 @@ use super::{Executor, stock::Cause};
 use crate::{
     Date, ItemIndex, Line, MAX_STOCK, MovementKind, OccurredOn, Rejection,
     entry::{CountFacts, CutOff},
-    state::{CountEffects, CountOrigin, ExternalChangeKind, LastCount, Lot, Parcel, UndoRecord, sum_quantities},
+    state::{
+        CountEffects, CountOrigin, ExternalChangeKind, LastCount, Lot, Parcel, SystemEntries, UndoRecord,
+        sum_quantities,
+    },
 };
+
+const MAX_SYSTEM_ENTRIES: usize = 32;
 
 impl Executor<'_> {
     /// Sets the stock to the counted quantity plus the movements that physically follow the count.
@@ -109,6 +114,14 @@ impl Executor<'_> {
         Ok(sum)
     }
 
+    /// Records that the executing entry, which its node has generated, may have overtaken pending ones.
+    pub(super) fn record_system_entry(&mut self) {
+        let SystemEntries(mut sequences) = self.transaction.get(self.depot).unwrap_or_default();
+        sequences.push(self.depot_record.next_sequence);
+        sequences.drain(..sequences.len().saturating_sub(MAX_SYSTEM_ENTRIES));
+        self.transaction.put(self.depot, &SystemEntries(sequences));
+    }
+
     fn get_counted_on(&self) -> Option<Date> {
         self.document.facts.occurred_on.and_then(OccurredOn::to_date)
     }
@@ -122,12 +135,22 @@ impl Executor<'_> {
             (None, dates) => (dates.map_or(today, |(first_date, _)| first_date), today),
         };
         let cut_off = facts.cut_off.unwrap_or(CutOff { end_sequence: sequence, ..CutOff::default() });
-        let counted_ranges = cut_off.counted_ranges.iter().map(|range| range.start..range.end.min(sequence));
+        let SystemEntries(mut system_sequences) = self.transaction.get(self.depot).unwrap_or_default();
+        system_sequences.retain(|&other| cut_off.first_pending_sequence.is_some_and(|first| other >= first));
+        let resolve_bound = |bound: u64| {
+            system_sequences
+                .iter()
+                .fold(bound.min(sequence), |bound, &other| bound + u64::from(other < bound))
+                .min(sequence)
+        };
+        let counted_ranges = cut_off.counted_ranges.iter().map(|it| resolve_bound(it.start)..resolve_bound(it.end));
+        let end_sequence = resolve_bound(cut_off.end_sequence);
         LastCount {
             origin: CountOrigin::Count,
             sequence,
-            end_sequence: cut_off.end_sequence.min(sequence),
-            uncertain_entry_count: cut_off.uncertain_entry_count.min(sequence),
+            end_sequence,
+            uncertain_entry_count: resolve_bound(cut_off.end_sequence.saturating_add(cut_off.uncertain_entry_count))
+                - end_sequence,
             counted_ranges: counted_ranges.collect(),
             dates: (dates.0.min(today), dates.1.min(today)),
             epoch: self.settings.get_epoch(),

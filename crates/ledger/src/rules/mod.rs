@@ -281,6 +281,9 @@ impl<'a> Executor<'a> {
             self.ignores_later_counts = entry.ignores_later_counts();
             return self.execute_kind(entry, submitter_name);
         }
+        if entry.is_system() {
+            self.record_system_entry();
+        }
         let document = Document::new(&entry, encoded_entry.get_facts());
         self.execute_document(document, |executor| executor.execute_kind(entry, submitter_name))
     }

@@ -146,6 +146,10 @@ pub(crate) struct EmptiedLots {
     pub horizon: Option<RecordedDate>,
 }
 
+/// The sequence numbers of the latest entries that a depot's node has generated, in ascending order.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SystemEntries(pub Vec<u64>);
+
 /// The state before the first block of rule version 4.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CountRulesStart {

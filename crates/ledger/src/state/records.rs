@@ -9,7 +9,7 @@ use super::{
     CancelledArrivals, CardRecord, ClearedUsages, CorrectedReport, CountEffects, CountHistory, CountRulesStart,
     DateHistory, DateJumps, DateRecord, EmptiedLots, ExternalChanges, FormerActivity, ItemHistory, LastCounts,
     LastRestart, LotHistory, LotHistoryStart, PrecedingCount, Reassignment, RecallDates, Record, RefundedRanges,
-    ReplacementChange, ReplacementOrigin, SettingValue, UndoRecord, UpgradeRecord, WaybillFacts,
+    ReplacementChange, ReplacementOrigin, SettingValue, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -98,6 +98,7 @@ define_tables! {
     EmptiedLots: (NodeIndex, ItemIndex),
     CountEffects: (NodeIndex, u64),
     WaybillFacts: (NodeIndex, u64),
+    SystemEntries: NodeIndex,
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.

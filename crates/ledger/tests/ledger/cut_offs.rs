@@ -220,6 +220,19 @@ fn receipt_that_is_pending_during_a_count_is_not_added_again() {
 }
 
 #[test]
+fn count_covers_its_pending_entries_although_a_restart_changes_their_numbers() {
+    let mut valley = create_started_valley();
+    valley.queue_request(0, create_live_movement(650));
+    let count = merge_fields(create_count(100_000), valley.open_sheet(0));
+    valley.queue_request(0, create_issue(1, 5));
+    valley.queue_request(0, count);
+    valley.fixture.commit_entries([(0, Entry::Boot { boot_id: 2 })]);
+    let sequences = valley.commit_queue(0).sequences;
+    assert_eq!(valley.list_answered_stocks(0, &create_reverse(sequences[0]), "counted_reversal"), [99_995, 99_345]);
+    assert_eq!(valley.compute_stock(0, create_reverse(sequences[1])), 100_000);
+}
+
+#[test]
 fn count_does_not_depend_on_the_predicted_outcome_of_pending_entries() {
     // Another depot serves the household first, so the pending issue is rejected.
     let create_valley = |is_receipt_pending: bool| {

@@ -125,6 +125,17 @@ fn count_after_the_sender_took_the_load_back_asks_if_documents_were_unbooked() {
 }
 
 #[test]
+fn each_count_that_may_precede_the_senders_return_asks() {
+    let mut valley = create_valley();
+    valley.apply_request(0, create_transfer(1, 2));
+    let counts =
+        [valley.open_sheet(0), json!({"book_quantity": 99_999})].map(|it| merge_fields(create_open_count(100_490), it));
+    valley.apply_request(1, create_reverse(0));
+    valley.apply_request(0, valley.add_answer(0, counts[0].clone(), "counted_load", 1));
+    assert_eq!(valley.list_answered_stocks(0, &counts[1], "counted_load"), [99_990, 100_490]);
+}
+
+#[test]
 fn receivers_return_between_a_cut_off_and_its_count_asks() {
     let mut valley = create_valley();
     valley.apply_request(0, create_transfer(1, 2));

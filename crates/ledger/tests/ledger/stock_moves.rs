@@ -75,6 +75,15 @@ fn sheet_that_may_have_been_opened_before_or_after_a_move_asks() {
     valley.move_stock(6, 1, Value::Null).unwrap();
     let count = merge_fields(create_count(100_000), valley.open_sheet(1));
     assert_eq!(valley.list_answered_stocks(1, &count, "counted_entries"), [100_000, 105_000]);
+    let count = merge_fields(create_count(100_000), json!({"counted_on": "2027-03-01"}));
+    assert_eq!(valley.list_answered_stocks(1, &count, "counted_entries"), [100_000, 105_000]);
+
+    let mut valley = create_valley(5000);
+    valley.queue_request(1, create_movement(1));
+    let count = merge_fields(create_count(100_000), valley.open_sheet(1));
+    valley.move_stock(6, 1, Value::Null).unwrap();
+    valley.commit_queue(1);
+    assert_eq!(valley.list_answered_stocks(1, &count, "counted_entries"), [100_000, 105_000]);
 }
 
 #[test]
