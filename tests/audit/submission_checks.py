@@ -106,6 +106,8 @@ def check_questions(history: History) -> Observations:
             lacks_statement = post.body["kind"] == "count" and "has_unbooked_documents" not in post.body
             if question := post.get_question():
                 is_due = lacks_statement and question["code"] == "unbooked_documents"
+                # Release 0.1.0 stored no movements, so a node cannot exclude a count among its entries.
+                is_due |= history.genesis["version"] == 1 and question["code"] == "counted_goods"
                 yield is_due, f"{post.describe_request()}: asked {question}"
             elif post is posts[0] and lacks_statement and post.is_success():
                 statuses = (each for each in history.statuses[post.node] if each.received_s < post.sent_s)

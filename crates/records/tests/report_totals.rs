@@ -1,5 +1,6 @@
-//! Each report's totals equal sums that a model computes from the rows of `export entries` alone, on random histories with
-//! every kind of entry, moved stock, and set-backs of the date that stand or are undone.
+//! Each report's totals equal sums that a model computes from the rows of `export entries`, on random histories with every
+//! kind of entry, moved stock, and set-backs of the date that stand or are undone. Beyond those rows, the model knows only
+//! which late issues left the ledger's balances unchanged.
 
 mod chain;
 
@@ -55,10 +56,12 @@ struct Generator {
     set_backs: Vec<(Date, Date)>,
     /// Whether officers have set the date back by mistake.
     is_date_mistaken: bool,
+    /// The late issues that changed no balance.
+    reclassified_keys: BTreeSet<Key>,
 }
 
 impl Generator {
-    fn create_archive(seed: u64) -> TestArchive {
+    fn create_archive(seed: u64) -> (TestArchive, BTreeSet<Key>) {
         let households = (1..=HOUSEHOLD_COUNT).map(|card| Registration {
             card: Card::Number(card),
             size: card as u8,
@@ -74,9 +77,10 @@ impl Generator {
             waybills: Vec::new(),
             set_backs: Vec::new(),
             is_date_mistaken: false,
+            reclassified_keys: BTreeSet::new(),
         };
         (0..EVENT_COUNT).for_each(|_| generator.append_event());
-        Archive::open(Cursor::new(generator.chain.writer.finish().unwrap())).unwrap()
+        (Archive::open(Cursor::new(generator.chain.writer.finish().unwrap())).unwrap(), generator.reclassified_keys)
     }
 
     /// Returns the sequence number of the entry, which has the fields of all `parts`.
@@ -113,7 +117,11 @@ impl Generator {
             }
             (9..12, _) => {
                 let lateness = json!({"kind": "late_issue", "issued_on": date.subtract_days(days)});
-                self.append_entry(depot, &[&goods, &beneficiary, &lateness]);
+                let old_balances = self.chain.ledger().get_balances(Some(depot));
+                let sequence = self.append_entry(depot, &[&goods, &beneficiary, &lateness]);
+                if self.chain.ledger().get_balances(Some(depot)) == old_balances {
+                    self.reclassified_keys.insert((depot, sequence));
+                }
             }
             (12, _) => _ = self.append_entry(depot, &[&goods, &json!({"kind": "write_off", "reason_code": "damaged"})]),
             (13, _) => {
@@ -127,7 +135,10 @@ impl Generator {
                     balances.map(|view| view.stock).sum()
                 };
                 let figures = json!({"quantity": (stock + quantity).saturating_sub(15), "book_quantity": is_variant.then_some(stock)});
-                self.append_entry(depot, &[&goods, &figures, &json!({"kind": "count"})]);
+                self.append_entry(
+                    depot,
+                    &[&goods, &figures, &json!({"kind": "count", "has_unbooked_documents": false})],
+                );
             }
             (14..17, _) => {
                 let receiver = (depot + 1) % 3;
@@ -255,6 +266,9 @@ struct Row {
     /// `date`, unless officers had set that by mistake.
     #[serde(skip)]
     true_date: String,
+    /// `true_date`, or the earlier date to which officers later set the ledger back.
+    #[serde(skip)]
+    booking_date: String,
 }
 
 impl Row {
@@ -268,6 +282,8 @@ impl Row {
 struct Change {
     row: Row,
     month: String,
+    /// The month in which the goods moved, which may precede the `month` of the booking.
+    true_month: String,
     column: &'static str,
     depot: u16,
     item: String,
@@ -292,10 +308,11 @@ struct Model {
     rows: Vec<(Row, String)>,
     changes: Vec<Change>,
     reversed_keys: BTreeSet<Key>,
+    reclassified_keys: BTreeSet<Key>,
 }
 
 impl Model {
-    fn new(archive: &TestArchive) -> Self {
+    fn new(archive: &TestArchive, reclassified_keys: BTreeSet<Key>) -> Self {
         let mut rows = Vec::<Row>::new();
         let push_rows = |chunk| {
             rows.extend(serde_json::from_value::<Vec<Row>>(json!(chunk)).unwrap());
@@ -310,9 +327,11 @@ impl Model {
             row.true_date = true_date.clone().unwrap_or(row.date.clone());
             true_date.take_if(|_| row.is_marker(MISTAKE_START_MARKER));
         }
-        let mut model = Self { rows: Vec::new(), changes: Vec::new(), reversed_keys: BTreeSet::new() };
+        let mut model =
+            Self { rows: Vec::new(), changes: Vec::new(), reversed_keys: BTreeSet::new(), reclassified_keys };
         for (index, row) in rows.iter().enumerate().filter(|(_, row)| row.outcome == "applied") {
-            let month = rows[index..].iter().map(|later_row| &later_row.true_date[..7]).min().unwrap();
+            let booking_date = rows[index..].iter().map(|later_row| &later_row.true_date).min().unwrap();
+            let (row, month) = (&Row { booking_date: booking_date.clone(), ..row.clone() }, &booking_date[..7]);
             if row.is_marker(STOCK_MOVE_MARKER) {
                 model.move_stock(month);
             }
@@ -334,6 +353,7 @@ impl Model {
             self.changes.extend([("transfer_out", 2), ("transfer_in", 1)].map(|(column, depot)| Change {
                 row: Row { kind: "move_stock".to_owned(), sequence: u64::MAX, ..Row::default() },
                 month: month.to_owned(),
+                true_month: month.to_owned(),
                 column,
                 depot,
                 item: item.to_owned(),
@@ -353,6 +373,7 @@ impl Model {
         let create_change = |column, quantity| Change {
             row: row.clone(),
             month: month.to_owned(),
+            true_month: compute_true_month(row.issued_on.as_deref(), row),
             column,
             depot,
             item: item.clone(),
@@ -370,6 +391,14 @@ impl Model {
         let changes = match row.kind.as_str() {
             "receive" => vec![create_change("received", quantity)],
             "issue" | "basket" => vec![create_change("issued", quantity)],
+            "late_issue" if self.reclassified_keys.contains(&(depot, sequence)) => {
+                let date = row.issued_on.as_ref().unwrap().min(&row.booking_date);
+                let count_dates = self.list_count_dates(row);
+                let count_date = count_dates.iter().find(|it| *it >= date).or(count_dates.last()).unwrap_or(date);
+                let true_month = compute_true_month(Some(count_date), row);
+                let adjustment = Change { true_month, ..create_change("count_adjustment", quantity) };
+                vec![create_change("issued", quantity), create_change("issued_late", quantity), adjustment]
+            }
             "late_issue" => vec![create_change("issued", quantity), create_change("issued_late", quantity)],
             "write_off" => vec![create_change("written_off", quantity)],
             "count" => {
@@ -398,9 +427,13 @@ impl Model {
                 let key = (depot, row.target_sequence.unwrap());
                 assert!(self.reversed_keys.insert(key));
                 let changes = self.changes.iter().filter(|change| (change.row.depot, change.row.sequence) == key);
+                // The goods of a late issue went back on its date, or after the last count that saw them gone.
+                let find_return_date =
+                    |target: &Row| self.list_count_dates(target).into_iter().chain([target.issued_on.clone()?]).max();
                 let undo = |it: &Change| Change {
                     row: row.clone(),
                     month: month.to_owned(),
+                    true_month: compute_true_month(find_return_date(&it.row).as_deref(), row),
                     quantity: -it.quantity,
                     ..it.clone()
                 };
@@ -412,9 +445,22 @@ impl Model {
         self.changes.extend(changes);
     }
 
+    /// Returns the dates of the standing counts of the goods of `row`.
+    fn list_count_dates(&self, row: &Row) -> Vec<String> {
+        let counts = self.rows.iter().map(|(it, _)| it).filter(|it| it.kind == "count" && self.is_standing(it));
+        let counts = counts.filter(|it| (it.depot, &it.item, &it.lot) == (row.depot, &row.item, &row.lot));
+        counts.map(|count| count.booking_date.clone()).collect()
+    }
+
     fn is_standing(&self, row: &Row) -> bool {
         !self.reversed_keys.contains(&(row.depot, row.sequence))
     }
+}
+
+/// Returns the month of a movement of `date` that `row` books. It lies between the genesis and that booking.
+fn compute_true_month(date: Option<&str>, row: &Row) -> String {
+    let date = date.unwrap_or(&row.booking_date).min(&row.booking_date);
+    date.max("2025-01-01")[..7].to_owned()
 }
 
 fn add_figure(figures: &mut Figures, description: String, figure: i64) {
@@ -442,13 +488,13 @@ fn check_monthly_report(archive: &TestArchive, model: &Model, month: &str) {
         let sum_stocks = |is_included: &dyn Fn(&Change) -> bool| {
             depots.clone().map(|depot| model.sum_stock(depot, item, is_included)).sum::<i64>()
         };
-        assert_eq!(row["opening"], sum_stocks(&|change| *change.month < *month), "{row}");
-        assert_eq!(row["closing"], sum_stocks(&|change| *change.month <= *month), "{row}");
+        assert_eq!(row["opening"], sum_stocks(&|change| *change.true_month < *month), "{row}");
+        assert_eq!(row["closing"], sum_stocks(&|change| *change.true_month <= *month), "{row}");
         let columns =
             "received transfer_in transfer_out issued issued_late written_off count_adjustment transit_loss in_transit";
         for column in columns.split(' ') {
             let is_in_month =
-                |change: &Change| change.month == month || column == "in_transit" && *change.month < *month;
+                |change: &Change| change.true_month == month || column == "in_transit" && *change.month < *month;
             let changes =
                 model.changes.iter().filter(|it| it.column == column && it.item == *item && depots.contains(&it.depot));
             assert_eq!(
@@ -465,7 +511,8 @@ fn check_monthly_report(archive: &TestArchive, model: &Model, month: &str) {
             let lot = card_row.lot.as_ref().map(ToString::to_string);
             add_figure(&mut actual, format!("{} {lot:?}", card_row.sequence.unwrap_or(u64::MAX)), card_row.change);
         }
-        for change in model.changes.iter().filter(|it| it.depot == depot && it.item == *item && it.month == month) {
+        for change in model.changes.iter().filter(|it| it.depot == depot && it.item == *item && it.true_month == month)
+        {
             add_figure(&mut expected, format!("{} {:?}", change.row.sequence, change.lot), change.get_stock_change());
         }
         assert_eq!(actual, expected, "stock card of {row}");
@@ -522,6 +569,7 @@ fn check_exception_totals(archive: &TestArchive, model: &Model, month: &str) {
             (_, "issued_late") => ("late_issue", change.quantity),
             (_, "written_off") => ("write_off", change.quantity),
             (_, "transit_loss") => ("transit_loss", change.quantity),
+            ("late_issue", "count_adjustment") => ("reclassification", change.quantity),
             (_, "count_adjustment") => ("count_difference", change.quantity),
             _ => continue,
         };
@@ -589,8 +637,8 @@ fn each_report_equals_a_sum_of_the_exported_entries() {
     let mut features = BTreeSet::new();
     for seed in 0..std::env::var("SEED_COUNT").map_or(24, |count| count.parse().unwrap()) {
         println!("seed {seed}");
-        let archive = Generator::create_archive(seed);
-        let model = Model::new(&archive);
+        let (archive, reclassified_keys) = Generator::create_archive(seed);
+        let model = Model::new(&archive, reclassified_keys);
         for month in BTreeSet::from_iter(model.rows.iter().map(|(_, month)| month)) {
             check_monthly_report(&archive, &model, month);
             check_exception_totals(&archive, &model, month);
@@ -603,6 +651,8 @@ fn each_report_equals_a_sum_of_the_exported_entries() {
 
         let is_moved_lot = |it: &Change| it.row.kind == "move_stock" && it.lot.is_some() && it.quantity > 0;
         features.extend(model.changes.iter().any(is_moved_lot).then(|| "moved lot".to_owned()));
+        let is_reclassified = |it: &Change| it.row.kind == "late_issue" && it.column == "count_adjustment";
+        features.extend(model.changes.iter().any(is_reclassified).then(|| "reclassification".to_owned()));
         for (row, month) in &model.rows {
             features.extend((row.date[..7] < **month).then(|| "mistaken month".to_owned()));
             features.extend((!model.is_standing(row)).then(|| format!("reversed {}", row.kind)));
@@ -621,6 +671,7 @@ fn each_report_equals_a_sum_of_the_exported_entries() {
         "earlier month",
         "mistaken month",
         "moved lot",
+        "reclassification",
     ];
     for feature in
         reversed_kinds.split(' ').map(|kind| format!("reversed {kind}")).chain(other_features.map(Into::into))
