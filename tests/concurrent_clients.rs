@@ -67,7 +67,7 @@ impl LoadClient {
             json!({"kind": "basket", "lines": [line, {"item": "oil", "quantity": quantity}], "household": card}),
             json!({"kind": "late_issue", "lines": [line], "household": card, "issued_on": date}),
             json!({"kind": "late_issue", "item": "diesel", "quantity": 1, "recipient": "clinic-1", "issued_on": date}),
-            json!({"kind": "count", "item": "diesel", "quantity": 19_990 + quantity, "book_quantity": 20_000}),
+            json!({"kind": "count", "item": "diesel", "quantity": 19_990 + quantity, "after_sequence": sequence, "has_unbooked_documents": false}),
             json!({"kind": "receive", "item": "rice", "quantity": format!("{quantity} bags")}),
             json!({"kind": "receive", "item": "amoxicillin", "quantity": 5, "lot": lot, "expires_on": "2099-01-31"}),
             json!({"kind": "correct_expiry", "item": "amoxicillin", "lot": lot, "expires_on": "2099-02-28"}),
@@ -97,11 +97,15 @@ impl LoadClient {
     fn check_read(&self, path: &'static str) -> Result<(), ClientError> {
         let response = self.client.read_raw(path, &[])?;
         let height = response.headers().get("slotledger-height").map(|value| value.to_str().unwrap().parse().unwrap());
-        let body = response.into_body().read_to_vec().unwrap();
+        let mut body = response.into_body().read_to_vec().unwrap();
         assert_eq!(height.is_none(), ["/v1/genesis", "/v1/session"].contains(&path), "{path}");
         let Some(height) = height else { return Ok(()) };
         if path != "/v1/history" {
-            assert_eq!(serde_json::from_slice::<Value>(&body)?["height"], height, "{path}");
+            let mut reply: Value = serde_json::from_slice(&body)?;
+            assert_eq!(reply["height"], height, "{path}");
+            // It counts the pending entries, so it changes between two blocks.
+            reply["after_sequence"].take();
+            body = serde_json::to_vec(&reply)?;
         }
         let hash = blake3::hash(&body);
         let first_hash = *REPLY_HASHES.lock().unwrap().entry((path, height)).or_insert(hash);

@@ -62,12 +62,7 @@ impl SubmissionQueue {
         }
     }
 
-    /// Returns the entries that will execute after the blocks in `store`, in their order.
-    pub fn list_queued_entries<S: Store>(&self, store: &S) -> Result<Vec<EncodedEntry>, S::Error> {
-        Ok(self.list_queued_submissions(store)?.into_iter().map(|submission| submission.entry).collect())
-    }
-
-    /// Returns the submissions of those entries.
+    /// Returns the submissions whose entries will execute after the blocks in `store`, in their order.
     pub fn list_queued_submissions<S: Store>(&self, store: &S) -> Result<Vec<Submission>, S::Error> {
         Ok(store.get_pending_submissions()?.into_iter().chain(self.iter_unsynced(store)?.cloned()).collect())
     }

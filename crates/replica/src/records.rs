@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Installation, Ticket};
 use slotledger_crypto::Digest;
-use slotledger_ledger::{CardNumber, Date, EncodedEntry, EntryRequest, Ledger, Outcome};
+use slotledger_ledger::{Acceptance, CardNumber, Date, EncodedEntry, EntryRequest, Ledger, Outcome};
 
 /// Identifies a request as its client wrote it.
 pub type RequestHash = [u8; 16];
@@ -44,7 +44,7 @@ impl Submission {
     }
 }
 
-/// The facts by which a repetition of a submission is recognized. Database format versions below 6 lack them.
+/// The facts with which later entries are compared: repetitions and counts. Database format versions below 6 lack them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SubmissionContext {
     /// The household of the entry's card, as [`Ledger::find_household_number`]
@@ -54,13 +54,15 @@ pub struct SubmissionContext {
     pub created_unix_ms: Option<u64>,
     /// The node's [`RunningTime`] when it stored the outcome.
     pub commit_running_time_ms: Option<u64>,
+    /// The number that a stocktake's sheet gave it while it was pending, and the date of its acceptance.
+    pub acceptance: Option<Acceptance>,
 }
 
 impl SubmissionContext {
     /// Returns the context of `request`, which a node at `ledger` accepts.
     pub fn new(ledger: &Ledger, request: &EntryRequest, created_unix_ms: Option<u64>) -> Self {
         let household = request.household.and_then(|card| ledger.find_household_number(card, request.issued_on));
-        Self { household, created_unix_ms, commit_running_time_ms: None }
+        Self { household, created_unix_ms, commit_running_time_ms: None, acceptance: None }
     }
 }
 

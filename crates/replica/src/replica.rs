@@ -85,12 +85,6 @@ impl Replica {
         self.queue.find_submission(view, store, id)
     }
 
-    /// Returns the admitted entries, synced or not, that will execute after the blocks in `store`, in their order.
-    /// `store` must not change during the call.
-    pub fn list_queued_entries<S: Store>(&self, store: &S) -> Result<Vec<EncodedEntry>, S::Error> {
-        self.queue.list_queued_entries(store)
-    }
-
     /// Logs a change of state, follows the date, and submits a due date report or rule announcement. Call it as soon as
     /// the core has booted, as soon as the view is recovered, and every [`REVIEW_INTERVAL_US`].
     pub fn review_state<S: Store>(

@@ -82,7 +82,7 @@ pub struct EntryArguments {
     #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Fragment>(text))]
     fragment: Option<Fragment>,
     /// The lines with their lots, as a question lists them; they replace those of --line
-    #[arg(long = "lines", value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Lines>(text))]
+    #[arg(long = "lines", value_name = "JSON,...", value_parser = |text: &str| serde_json::from_str::<Lines>(&format!("[{text}]")))]
     answered_lines: Option<Lines>,
 }
 

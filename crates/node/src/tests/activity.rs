@@ -50,7 +50,11 @@ fn entries_name_their_lots_losses_differences_and_reversals_and_can_be_searched(
     });
     let confirmation = commit_entry(receiver, "arrival", confirmation);
     assert_eq!(list_movements(&confirmation), json!([["transfer_in", 20, "EARLY"], ["transit_loss", -10, "LATE"]]));
-    let count = commit_entry(node, "count", json!({"kind": "count", "item": "rice", "quantity": 99_993}));
+    let count = commit_entry(
+        node,
+        "count",
+        json!({"kind": "count", "item": "rice", "quantity": 99_993, "has_unbooked_documents": false}),
+    );
     assert_eq!(list_movements(&count), json!([["count_adjustment", -7, null]]));
 
     let issue = json!({"id": "issue", "kind": "issue", "item": "rice", "quantity": 5, "household": 17});

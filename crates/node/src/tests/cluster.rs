@@ -64,6 +64,12 @@ impl Cluster {
         self.nodes.insert(0, RunningNode::start(&self.configs[0]));
     }
 
+    /// Returns the stock of `item` at depot 0.
+    pub fn get_stock(&self, item: &str) -> u64 {
+        let balances = self.nodes[0].send_get("/v1/balances?depot=0&allow_stale=true").json["balances"].take();
+        balances.as_array().unwrap().iter().find(|row| row["item"] == item).unwrap()["stock"].as_u64().unwrap()
+    }
+
     pub fn submit_issue(&self, id: &str, quantity: u64, wait_s: u32, first_tried_height: Option<u64>) -> Reply {
         let mut body = create_issue(quantity);
         body["id"] = id.into();

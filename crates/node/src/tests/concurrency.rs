@@ -49,7 +49,7 @@ fn late_issue_is_never_queued_behind_a_count_that_may_include_it() {
     let balances = node.send_get("/v1/balances?depot=0").json;
     for row in balances["balances"].as_array().unwrap().iter().filter(|row| row["stock"] != 0) {
         let (item, stock) = (&row["item"], row["stock"].as_u64().unwrap());
-        let count = json!({"kind": "count", "item": item, "quantity": stock - 40});
+        let count = json!({"kind": "count", "item": item, "quantity": stock - 40, "has_unbooked_documents": false});
         let late_issue = json!({"kind": "late_issue", "item": item, "quantity": 40, "recipient": "clinic-1", "issued_on": get_today()});
         let barrier = &Barrier::new(2);
         let [count, late_issue] = thread::scope(|scope| {
@@ -77,18 +77,23 @@ fn count_is_checked_against_the_stored_entries_since_its_book_quantity() {
         assert_eq!(reply.json["outcome"], "applied", "{id}: {}", reply.json);
         reply.json["sequence"].clone()
     };
-    let create_entry = |kind: &str, quantity: u64| json!({"kind": kind, "item": "rice", "quantity": quantity});
-    let mut count = json!({"kind": "count", "item": "rice", "quantity": 100_480, "book_quantity": 100_500});
+    let create_entry =
+        |kind: &str, quantity: u64| json!({"kind": kind, "item": "rice", "quantity": quantity, "occurred_on": "now"});
+    let mut count = json!({
+        "kind": "count", "item": "rice", "quantity": 100_480, "book_quantity": 100_500, "has_unbooked_documents": false,
+    });
     let duplicate = apply_entry("duplicate", create_entry("receive", 500));
     apply_entry("write-off", create_entry("write_off", 3));
     let mistake = apply_entry("mistake", create_entry("write_off", 7));
     apply_entry("undo-mistake", json!({"kind": "reverse", "target_sequence": mistake}));
     let sequence = apply_entry("count", count.clone());
+    assert_eq!(cluster.get_stock("rice"), 100_477);
 
     let mut reversal = json!({"kind": "reverse", "target_sequence": duplicate});
-    assert_eq!(post_entry(node, "undo", reversal.clone(), 60).json["rejection_code"], "corrected_by_count");
+    assert_eq!(post_entry(node, "undo", reversal.clone(), 60).json["question"]["code"], "counted_reversal");
     reversal["ignore_later_counts"] = true.into();
-    apply_entry("undo-again", reversal);
+    apply_entry("undo", reversal);
+    assert_eq!(cluster.get_stock("rice"), 99_977);
     assert_eq!(post_entry(node, "recount", count.clone(), 60).status, 422);
     // Neither statement is part of a count's content.
     count["after_sequence"] = duplicate;

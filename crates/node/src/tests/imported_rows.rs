@@ -1,65 +1,78 @@
-//! A typed count with `book_quantity` beside rows that were imported after its reading.
+//! A typed count with `book_quantity` beside rows that were imported after its reading. The opening stock is 20,000.
 
 use serde_json::{Value, json};
+use slotledger_ledger::Date;
 
 use super::cluster::{Cluster, get_today};
 use super::concurrency::post_entry;
-use super::fixture::SUPERVISOR;
+use super::fixture::RunningNode;
 
-/// Imports a write-off of 100 l of diesel, whose row has `source`.
-fn import_row(cluster: &Cluster, source: Value, wait_s: u64) {
-    let source = String::from_iter(source.to_string().bytes().map(|byte| format!("%{byte:02X}")));
-    let body = json!({"id": "row", "kind": "write_off", "item": "diesel", "quantity": 100}).to_string();
-    let path = format!("/v1/entries?wait_s={wait_s}&source={source}");
-    assert!(cluster.nodes[0].send_request("POST", &path, SUPERVISOR, &body).status < 300);
+/// Submits a row that moved 100 l of diesel on `date`, and returns its sequence number.
+fn import_row(cluster: &Cluster, kind: &str, date: Date, wait_s: u32) -> Value {
+    let row = json!({"kind": kind, "item": "diesel", "quantity": 100, "occurred_on": date});
+    let mut reply = post_entry(&cluster.nodes[0], kind, row, wait_s);
+    assert!(reply.status < 300, "{}", reply.json);
+    reply.json["sequence"].take()
 }
 
-fn create_count(item: &str) -> Value {
-    json!({"kind": "count", "item": item, "quantity": 19_900, "book_quantity": 20_000})
+fn create_count() -> Value {
+    json!({"kind": "count", "item": "diesel", "quantity": 19_900, "book_quantity": 20_000, "has_unbooked_documents": false})
+}
+
+/// Commits `count`, and returns the stock after it.
+fn commit_count(cluster: &Cluster, count: Value) -> u64 {
+    let reply = post_entry(&cluster.nodes[0], "count", count, 180).json;
+    assert_eq!(reply["outcome"], "applied", "{reply}");
+    cluster.get_stock("diesel")
+}
+
+/// Checks that the count gets the question `code`, and returns it with the answer that has `field` set to `value`.
+fn answer_question(cluster: &Cluster, code: &str, field: &str, value: Value) -> Value {
+    let (mut count, question) =
+        (create_count(), post_entry(&cluster.nodes[0], "count", create_count(), 0).json["question"].take());
+    assert_eq!(question["code"], code);
+    let mut answers = question["answers"].as_array().unwrap().iter().map(|answer| &answer["fields"]);
+    let fields =
+        answers.find(|fields| fields[field] == value).unwrap_or_else(|| panic!("{field}: {value} in {question}"));
+    count.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    count
 }
 
 #[test]
-fn count_is_refused_behind_a_pending_row_of_an_earlier_date() {
+fn count_includes_a_pending_row_of_an_earlier_date() {
     let mut cluster = Cluster::start(get_today());
-    cluster.nodes[0].wait_until_ready();
-    cluster.nodes.drain(2..).for_each(|node| node.stop_node());
-    import_row(&cluster, json!({"date": get_today().subtract_days(2)}), 0);
-    post_entry(&cluster.nodes[0], "diesel", create_count("diesel"), 0).assert_problem(422, "\"row\" is pending");
-    assert_eq!(post_entry(&cluster.nodes[0], "kerosene", create_count("kerosene"), 0).status, 202);
+    cluster.nodes.drain(2..).for_each(RunningNode::stop_node);
+    import_row(&cluster, "write_off", get_today().subtract_days(2), 0);
+    assert_eq!(post_entry(&cluster.nodes[0], "count", create_count(), 0).status, 202);
+    cluster.nodes.extend(cluster.configs[2..].iter().map(RunningNode::start));
+    assert_eq!(commit_count(&cluster, create_count()), 19_900);
 }
 
 #[test]
-#[should_panic(expected = "known bug: count_behind_row_of_its_date")]
-fn count_without_after_sequence_is_refused_behind_a_row_of_its_date() {
+fn count_asks_about_a_row_of_its_date() {
     let cluster = Cluster::start(get_today());
-    import_row(&cluster, json!({"date": get_today()}), 180);
-    let reply = post_entry(&cluster.nodes[0], "count", create_count("diesel"), 0);
-    assert!([200, 202, 422].contains(&reply.status), "{}", reply.json);
-    assert_eq!(reply.status, 422, "known bug: count_behind_row_of_its_date");
+    import_row(&cluster, "write_off", get_today(), 180);
+    assert_eq!(commit_count(&cluster, answer_question(&cluster, "counted_entries", "is_counted", json!(true))), 19_900);
 }
 
 #[test]
-fn count_is_refused_although_a_later_receipt_restores_its_book_quantity() {
+fn count_asks_for_its_cut_off_if_a_later_receipt_restores_its_book_quantity() {
     let cluster = Cluster::start(get_today());
-    import_row(&cluster, json!({"date": get_today().subtract_days(2)}), 180);
-    let receipt = json!({"kind": "receive", "item": "diesel", "quantity": 100});
-    let sequence = post_entry(&cluster.nodes[0], "receipt", receipt, 180).json["sequence"].clone();
-    let mut count = create_count("diesel");
-    post_entry(&cluster.nodes[0], "count", count.clone(), 180).assert_problem(422, "book_quantity");
-    count["after_sequence"] = sequence;
-    assert_eq!(post_entry(&cluster.nodes[0], "count", count, 180).json["outcome"], "applied");
+    let after_sequence = import_row(&cluster, "write_off", get_today().subtract_days(2), 180).as_u64().unwrap() - 1;
+    let receipt = json!({"kind": "receive", "item": "diesel", "quantity": 100, "occurred_on": "now"});
+    assert_eq!(post_entry(&cluster.nodes[0], "receipt", receipt, 180).json["outcome"], "applied");
+    assert_eq!(
+        commit_count(&cluster, answer_question(&cluster, "count_cut_off", "after_sequence", json!(after_sequence))),
+        20_000
+    );
 }
 
 #[test]
-#[should_panic(expected = "known bug: imported_rows_cancel_out")]
 fn count_from_the_present_stock_applies_behind_imported_rows_that_cancel_out() {
     let cluster = Cluster::start(get_today());
-    let date = get_today().subtract_days(2);
-    import_row(&cluster, json!({"date": date}), 180);
-    let body = json!({"id": "receipt", "kind": "receive", "item": "diesel", "quantity": 100}).to_string();
-    let path = format!("/v1/entries?wait_s=180&source=%7B%22date%22%3A%22{date}%22%7D");
-    assert_eq!(cluster.nodes[0].send_request("POST", &path, SUPERVISOR, &body).status, 200);
-    let reply = post_entry(&cluster.nodes[0], "count", create_count("diesel"), 180);
-    assert!([200, 422].contains(&reply.status), "{}", reply.json);
-    assert_eq!(reply.status, 200, "known bug: imported_rows_cancel_out");
+    let [_, sequence] =
+        ["write_off", "receive"].map(|kind| import_row(&cluster, kind, get_today().subtract_days(2), 180));
+    let mut count = create_count();
+    count["after_sequence"] = sequence;
+    assert_eq!(commit_count(&cluster, count), 19_900);
 }

@@ -1,4 +1,5 @@
 mod activity;
+mod answers;
 mod api;
 mod checkpoints;
 mod cluster;

@@ -110,7 +110,7 @@ fn write_release_directory() {
             {"item": "rice", "quantity": 5}, {"item": "oil", "quantity": "1.5 l"},
         ]}),
         json!({"kind": "issue", "item": "rice", "quantity": 49, "household": 17}),
-        json!({"kind": "count", "item": "diesel", "quantity": 19_990, "reason_code": "missing"}),
+        json!({"kind": "count", "item": "diesel", "quantity": 19_990, "reason_code": "missing", "has_unbooked_documents": false}),
         json!({"kind": "replace_card", "household": 5, "new_card": 6}),
     ];
     let operation = sign_operation(&Ledger::new(&genesis), Operation::SetWeight { depot: 2, weight: 5 });

@@ -97,6 +97,7 @@ fn retry_after_a_lost_disk_is_unknown_if_only_one_try_ignores_later_counts() {
     let post_count = |cluster: &Cluster, id: &str, ignore_later_counts: bool| {
         let count = json!({
             "kind": "count", "item": id, "quantity": 900, "ignore_later_counts": ignore_later_counts,
+            "has_unbooked_documents": false,
         });
         post_entry(&cluster.nodes[0], id, create_retry(count, 0), 180).json
     };

@@ -6,6 +6,7 @@ use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger, PastEntry};
 
 use crate::calendar::{DateAnswer, HostClock};
 use crate::records::RunningTime;
+use crate::records::Submission;
 use crate::refusal::Refusal;
 use crate::view::View;
 
@@ -78,9 +79,20 @@ pub(super) struct Context<'a, S> {
     pub depot: NodeIndex,
     /// The ledger of `view`, or in a series its copy after the entries that precede the draft.
     pub ledger: &'a Ledger,
-    /// The depot's entries that will execute after `ledger` and before the draft.
-    pub queued_entries: &'a [EncodedEntry],
+    /// The submissions whose entries will execute after `ledger` and before the draft.
+    pub queued_submissions: &'a [Submission],
     /// The entries that have led from the ledger of `view` to `ledger`, oldest first.
     pub series_entries: &'a [PastEntry],
     pub clock: HostClock,
+}
+
+impl<'a, S> Context<'a, S> {
+    /// Returns the context of a draft that follows `queued_submissions`.
+    pub fn new(view: &'a View, store: &'a S, queued_submissions: &'a [Submission], clock: HostClock) -> Self {
+        Self { view, store, depot: view.depot, ledger: &view.ledger, queued_submissions, series_entries: &[], clock }
+    }
+
+    pub fn list_queued_entries(&self) -> Vec<EncodedEntry> {
+        self.queued_submissions.iter().map(|submission| submission.entry.clone()).collect()
+    }
 }

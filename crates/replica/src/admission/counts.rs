@@ -13,8 +13,8 @@ pub(super) fn prepare_entry<S: Store>(
     context: &Context<S>,
     Draft { request, .. }: &Draft,
 ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
-    let Context { depot, ledger, queued_entries, .. } = *context;
-    ledger.prepare_entry(depot, queued_entries, request, context).map_err(|error| match error {
+    let Context { depot, ledger, .. } = *context;
+    ledger.prepare_entry(depot, &context.list_queued_entries(), request, context).map_err(|error| match error {
         PrepareError::Request(error) => error.into(),
         PrepareError::Question(question) => Refusal::Question(question).into(),
         PrepareError::Refused(rejection) => Refusal::Contradiction(rejection.describe(ledger.catalog())).into(),

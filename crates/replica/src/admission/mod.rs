@@ -13,7 +13,7 @@ mod similarity;
 
 use slotledger_core_api::SubmitError;
 use slotledger_http_api::{Role, get_bound_depot};
-use slotledger_ledger::{EncodedEntry, Movement, Outcome, RequestError};
+use slotledger_ledger::{Acceptance, EncodedEntry, Movement, Outcome, RequestError};
 
 use self::attempt::Context;
 pub use self::attempt::{Attempt, Draft, RepetitionDraft};
@@ -73,23 +73,23 @@ impl Replica {
         }
         // A question or a refusal from an outdated state could be wrong.
         check_view(view)?;
+        let queued_submissions = &self.queue.list_queued_submissions(store).map_err(AdmissionError::Store)?;
         let entry = match lost_try_height.filter(|_| may_be_retry) {
             Some(_) if is_unknown => ledger.attribute_entry(depot, &content, &draft.submitted_by),
             Some(height) => return Err(Refusal::MayBeRetry(height).into()),
-            None => {
-                let queued_entries = &self.list_queued_entries(store).map_err(AdmissionError::Store)?;
-                self.prepare_entry(
-                    &Context { view, store, depot, ledger, queued_entries, series_entries: &[], clock },
-                    draft,
-                )?
-            }
+            None => self.prepare_entry(&Context::new(view, store, queued_submissions, clock), draft)?,
         };
         let created_unix_ms = draft.repetition.as_ref().map(|repetition| repetition.check.created_unix_ms);
+        let sequence = ledger.get_next_sequence(depot) + queued_submissions.len() as u64;
+        let acceptance = Some(Acceptance { sequence, date: ledger.date() });
         let new_submission = NewSubmission {
             id: Some(id.clone()),
             request_hash: Some(retry::hash_request(&draft.request)),
             source: draft.source.clone(),
-            context: SubmissionContext::new(ledger, &draft.request, created_unix_ms),
+            context: SubmissionContext {
+                acceptance,
+                ..SubmissionContext::new(ledger, &draft.request, created_unix_ms)
+            },
             entry,
             submitted_by: draft.submitted_by.clone(),
             submitted_unix_ms: clock.unix_ms,
@@ -107,24 +107,20 @@ impl Replica {
         draft: &Draft,
         clock: HostClock,
     ) -> Result<(Outcome, Vec<Movement>), AdmissionError<S::Error>> {
-        let (ledger, depot) = (&*view.ledger, view.depot);
-        let queued_entries = &self.list_queued_entries(store).map_err(AdmissionError::Store)?;
-        let entry = self.prepare_entry(
-            &Context { view, store, depot, ledger, queued_entries, series_entries: &[], clock },
-            draft,
-        )?;
-        Ok(Series::new(view, queued_entries.clone()).ledger().predict_movements(depot, &entry))
+        let queued_submissions = &self.queue.list_queued_submissions(store).map_err(AdmissionError::Store)?;
+        let entry = self.prepare_entry(&Context::new(view, store, queued_submissions, clock), draft)?;
+        Ok(Series::new(view, queued_submissions).ledger().predict_movements(view.depot, &entry))
     }
 
     /// Returns the sequence number that the depot's last entry has or will have, unless it has none.
     pub fn get_last_sequence<S: Store>(&self, view: &View, store: &S) -> Result<Option<u64>, S::Error> {
-        let queued_count = self.list_queued_entries(store)?.len() as u64;
+        let queued_count = self.queue.list_queued_submissions(store)?.len() as u64;
         Ok((view.ledger.get_next_sequence(view.depot) + queued_count).checked_sub(1))
     }
 
     /// Returns the series that starts after the depot's queued entries.
     pub fn start_series<S: Store>(&self, view: &View, store: &S) -> Result<Series, S::Error> {
-        Ok(Series::new(view, self.list_queued_entries(store)?))
+        Ok(Series::new(view, &self.queue.list_queued_submissions(store)?))
     }
 
     /// Appends `draft` to `series`, unless its submission would be refused. Returns its sequence number and its outcome.
@@ -138,13 +134,9 @@ impl Replica {
     ) -> Result<(u64, Outcome), AdmissionError<S::Error>> {
         draft.check_permission()?;
         let context = Context {
-            view,
-            store,
-            depot: view.depot,
             ledger: series.ledger(),
-            queued_entries: &[],
             series_entries: series.entries(),
-            clock,
+            ..Context::new(view, store, &[], clock)
         };
         let entry = self.prepare_entry(&context, draft)?;
         Ok(series.append_entry(entry)?)
@@ -167,7 +159,7 @@ impl Replica {
         }
         let entry = ledger.attribute_entry(depot, &counts::prepare_entry(context, draft)?, &draft.submitted_by);
         let expected_lots = draft.request.expected_lots.as_deref().unwrap_or_default();
-        (ledger.check_expected_lots(depot, context.queued_entries, &entry, expected_lots))
+        (ledger.check_expected_lots(depot, &context.list_queued_entries(), &entry, expected_lots))
             .map_err(|error| Refusal::Contradiction(error.to_string()))?;
         if ledger.is_submitter_omitted(&entry, &draft.submitted_by) {
             return Err(Refusal::NoRoomForSubmitter(entry.as_bytes().len(), draft.submitted_by.clone()).into());

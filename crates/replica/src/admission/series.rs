@@ -3,6 +3,7 @@
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Batch, Block, BlockError, EncodedEntry, Ledger, Outcome, PastEntry};
 
+use crate::records::Submission;
 use crate::view::{StaleReason, View};
 
 /// The state that the ledger would have if one depot's entries committed next.
@@ -14,11 +15,14 @@ pub struct Series {
 }
 
 impl Series {
-    /// Returns the state of `view` after `queued_entries`, or after none of them if they cannot commit.
-    pub(super) fn new(view: &View, queued_entries: Vec<EncodedEntry>) -> Self {
+    /// Returns the state of `view` after `queued_submissions`, or after none of them if they cannot commit.
+    pub(super) fn new(view: &View, queued_submissions: &[Submission]) -> Self {
         let mut series = Self { depot: view.depot, ledger: Ledger::clone(&view.ledger), entries: Vec::new() };
-        if !queued_entries.is_empty() {
-            _ = series.execute_entries(queued_entries);
+        if !queued_submissions.is_empty() {
+            _ = series.execute_entries(queued_submissions.iter().map(|submission| submission.entry.clone()).collect());
+        }
+        for (entry, submission) in series.entries.iter_mut().zip(queued_submissions) {
+            entry.acceptance = submission.context.acceptance;
         }
         series
     }

@@ -36,8 +36,9 @@ pub fn visit_entries(
             break;
         };
         let Effects { date, movements } = decode_value("effects", &sequence.to_le_bytes(), &data)?;
+        let acceptance = submission.as_ref().and_then(|submission| submission.context.acceptance);
         let entry = submission.map(|submission| submission.entry);
-        result = visit(PastEntry { sequence, date, acceptance: None, entry, movements }).break_value().map(|()| true);
+        result = visit(PastEntry { sequence, date, acceptance, entry, movements }).break_value().map(|()| true);
         first_sequence = sequence;
     }
     // A hidden row would pass for a boot entry, or for the end of the history.

@@ -1,0 +1,114 @@
+//! Questions, and the retries of answered requests.
+
+use serde_json::{Value, json};
+
+use super::cluster::{Cluster, get_today};
+use super::concurrency::post_entry;
+use super::fixture::{RunningNode, SUPERVISOR};
+
+/// Submits `entry` under `id`, and selects the first answer of each question. Checks that both kinds of prediction ask the
+/// same. Returns the questions' codes, the last body and its reply.
+fn answer_questions(node: &RunningNode, id: &str, mut entry: Value) -> (Vec<Value>, Value, Value) {
+    let predict = |path: &str, body: Value| node.send_request("POST", path, SUPERVISOR, &body.to_string()).json;
+    let mut codes = Vec::new();
+    loop {
+        let prediction = predict("/v1/predictions", entry.clone());
+        let series = predict("/v1/predictions/series", json!({"entries": [entry]}));
+        let reply = post_entry(node, id, entry.clone(), 180);
+        let question = &reply.json["question"];
+        assert_eq!([&prediction["question"], &series["predictions"][0]["refusal"]["question"]], [question; 2]);
+        let Some(fields) = question["answers"][0]["fields"].as_object() else { return (codes, entry, reply.json) };
+        assert_eq!((reply.status, node.send_get(&format!("/v1/entries/{id}")).status), (422, 404));
+        entry.as_object_mut().unwrap().extend(fields.clone());
+        codes.push(question["code"].clone());
+    }
+}
+
+#[test]
+fn retry_with_or_without_its_answers_applies_once_and_is_not_asked_again() {
+    let mut cluster = Cluster::start(get_today());
+    for lot in ["A", "B"] {
+        let receipt =
+            json!({"kind": "receive", "item": "amoxicillin", "quantity": 50, "lot": lot, "expires_on": "2099-01-01"});
+        assert_eq!(post_entry(&cluster.nodes[0], lot, receipt, 180).json["outcome"], "applied");
+    }
+    let (today, line) = (get_today(), json!({"item": "amoxicillin", "quantity": 4}));
+    let requests = [
+        ("unbooked_documents", json!({"kind": "count", "item": "rice", "quantity": 900})),
+        ("counted_goods", json!({"kind": "receive", "item": "rice", "quantity": 7, "occurred_on": today})),
+        (
+            "count_cut_off",
+            json!({"kind": "count", "item": "diesel", "quantity": 9, "book_quantity": 11, "has_unbooked_documents": false}),
+        ),
+        (
+            "lot",
+            json!({"kind": "late_issue", "household": 17, "item": "amoxicillin", "quantity": 3, "issued_on": today}),
+        ),
+        ("lot", json!({"kind": "late_issue", "lines": [line], "recipient": "clinic-1", "issued_on": today})),
+    ];
+    let mut tries = Vec::new();
+    for (index, (expected_code, request)) in requests.into_iter().enumerate() {
+        let id = index.to_string();
+        let (codes, answered_request, reply) = answer_questions(&cluster.nodes[0], &id, request.clone());
+        assert_eq!(
+            (codes.first(), &reply["outcome"]),
+            (Some(&json!(expected_code)), &json!("applied")),
+            "{request}: {reply}"
+        );
+        tries.extend([request, answered_request].map(|request| (id.clone(), request, reply["sequence"].clone())));
+    }
+    let get_balances = |cluster: &Cluster| cluster.nodes[0].send_get("/v1/balances").json["balances"].take();
+    let balances = get_balances(&cluster);
+    for (id, request, sequence) in &tries {
+        assert_eq!(&post_entry(&cluster.nodes[0], id, request.clone(), 0).json["sequence"], sequence, "{request}");
+    }
+    let other_lot = json!({"kind": "late_issue", "household": 17, "item": "amoxicillin", "quantity": 3, "issued_on": today, "lot": "C"});
+    post_entry(&cluster.nodes[0], "3", other_lot, 0).assert_problem(409, "other content");
+
+    cluster.replace_first_disk();
+    for (index, (_, mut request, _)) in tries.into_iter().enumerate() {
+        // A new id for each form, since the node records the first `unknown`.
+        let id = format!("retry-{index}");
+        post_entry(&cluster.nodes[0], &id, request.clone(), 0).assert_problem(428, "whether this is a retry");
+        request["first_tried_height"] = 0.into();
+        assert_eq!(post_entry(&cluster.nodes[0], &id, request.clone(), 180).json["status"], "unknown", "{request}");
+    }
+    assert_eq!(get_balances(&cluster), balances);
+}
+
+#[test]
+fn entry_that_is_pending_when_the_sheet_opens_precedes_the_count_after_a_restart_too() {
+    let mut cluster = Cluster::start(get_today());
+    let items = ["rice", "diesel"];
+    let opening_stocks = items.map(|item| cluster.get_stock(item));
+    cluster.nodes.drain(2..).for_each(RunningNode::stop_node);
+    // Each item gets 500 before its sheet opens, and 30 after. The count finds 2 missing.
+    let counts = [0, 1].map(|index| {
+        let (node, item) = (&cluster.nodes[0], items[index]);
+        let create_receipt =
+            |quantity| json!({"kind": "receive", "item": item, "quantity": quantity, "occurred_on": "now"});
+        assert_eq!(post_entry(node, &format!("{item}-before"), create_receipt(500), 0).status, 202);
+        let after_sequence = node.send_get("/v1/stocktake?allow_stale=true").json["after_sequence"].take();
+        assert_eq!(post_entry(node, &format!("{item}-after"), create_receipt(30), 0).status, 202);
+        json!({
+            "kind": "count", "item": item, "quantity": opening_stocks[index] + 498, "after_sequence": after_sequence,
+            "has_unbooked_documents": false,
+        })
+    });
+    // This count is queued before the restart, and states that the pending receipt of 30 followed it.
+    let mut pending_count = counts[1].clone();
+    pending_count["is_counted"] = false.into();
+    let reply = post_entry(&cluster.nodes[0], "diesel", pending_count, 0);
+    assert_eq!(reply.status, 202, "{}", reply.json);
+    // The boot entry takes the number that the sheet expected for the first receipt.
+    cluster.restart_first_node(|_| ());
+    cluster.nodes.extend(cluster.configs[2..].iter().map(RunningNode::start));
+    cluster.nodes[0].wait_until_ready();
+    for (item, count) in items.iter().zip(&counts).rev() {
+        let reply = post_entry(&cluster.nodes[0], item, count.clone(), 180).json;
+        assert_eq!(reply["outcome"], "applied", "{reply}");
+    }
+    let sequence = cluster.nodes[0].send_get("/v1/entries/rice-before").json["sequence"].as_u64();
+    assert!(sequence > counts[0]["after_sequence"].as_u64(), "{sequence:?}");
+    assert_eq!(items.map(|item| cluster.get_stock(item)), opening_stocks.map(|stock| stock + 528));
+}
