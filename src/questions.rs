@@ -54,10 +54,11 @@ fn format_options(question: &Question) -> String {
     format!("{}\nRepeat the command with the options of the true answer.{}", question.text, String::from_iter(lines))
 }
 
-/// Returns the command-line option that sets the field `name` to `value`.
+/// Returns the command-line option that sets the field `name` to `value`. Null stands for an option without a value.
 fn format_option(name: &str, value: &Value) -> String {
     let format_scalar = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
     let text = match value {
+        Value::Null => return format!("--{}", name.replace('_', "-")),
         Value::Array(values) => Vec::from_iter(values.iter().map(format_scalar)).join(","),
         value => format_scalar(value),
     };

@@ -9,6 +9,8 @@ use slotledger_client::{Client, ClientError};
 
 use crate::fixture::{TestCluster, create_command, expect_failure, expect_success, wait_until};
 
+const BOOKED: &str = "--has-unbooked-documents false";
+
 fn format_receipts(item: &str, row_count: u64) -> String {
     (1..=row_count).map(|quantity| format!("receive,{item},{quantity}\n")).collect()
 }
@@ -21,7 +23,7 @@ fn a_file_and_its_copy_are_booked_once_at_the_same_time() {
             cluster.write_file(name, &format!("kind,item,quantity\n{}", format_receipts("diesel", 60)));
             let cluster = &cluster;
             scope.spawn(move || {
-                expect_success(cluster.run_command_line(0, &format!("import {name} --matching-rows skip")))
+                expect_success(cluster.run_command_line(0, &format!("import {name} --source-kind log")))
             });
         }
     });
@@ -31,9 +33,18 @@ fn a_file_and_its_copy_are_booked_once_at_the_same_time() {
 #[test]
 fn rows_that_are_appended_to_a_file_without_ids_are_booked_once() {
     let cluster = TestCluster::start(4);
-    for (row_count, expected) in [(2, "2 applied, 0"), (3, "1 applied, 2"), (3, "0 applied, 3"), (5, "2 applied, 3")] {
+    let import_rows = |row_count, options: &str| {
         cluster.write_file("receipts.csv", &format!("kind,item,quantity\n{}", format_receipts("diesel", row_count)));
-        assert!(expect_success(cluster.run_command_line(0, "import receipts.csv")).starts_with(expected));
+        cluster.run_command_line(0, &format!("import receipts.csv{options}"))
+    };
+    assert!(expect_success(import_rows(2, "")).starts_with("2 applied, 0"));
+    expect_failure(import_rows(3, ""), ": --source-kind log\n");
+    for (row_count, options, expected) in [
+        (3, " --source-kind log", "1 applied, 2"),
+        (3, "", "0 applied, 3"),
+        (5, " --state-dir other-host", "2 applied, 3"),
+    ] {
+        assert!(expect_success(import_rows(row_count, options)).starts_with(expected));
     }
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_015);
 }
@@ -44,19 +55,28 @@ fn a_row_that_was_taken_for_a_typed_entry_is_not_booked_after_a_correction() {
     expect_success(cluster.run_command_line(0, "submit receive diesel 500"));
     let file = "id,kind,item,quantity\nG1,receive,diesel,500\n";
     cluster.write_file("log.csv", file);
-    expect_failure(cluster.run_command_line(0, "import log.csv"), "the row equals entry");
+    expect_failure(cluster.run_command_line(0, "import log.csv"), "line 2 (receive, 500 l of diesel) may be entry");
     for command_line in ["import log.csv --matching-rows skip", "import log.csv"] {
         assert!(expect_success(cluster.run_command_line(0, command_line)).starts_with("0 applied, 1 imported earlier"));
     }
     cluster.write_file("log.csv", &file.replace("500", "550"));
     for command_line in ["import log.csv", "import log.csv --state-dir other-host"] {
-        expect_failure(cluster.run_command_line(0, command_line), "an edited form of entry");
+        expect_failure(cluster.run_command_line(0, command_line), "differs from entry");
     }
+    let plan: Value = expect_success(cluster.run_command_line(0, "import log.csv --plan --json")).parse().unwrap();
+    assert_eq!((plan["changed"].as_array().unwrap().len(), &plan["question"]["code"]), (1, &json!("changed_rows")));
+    let listing = expect_success(cluster.run_command_line(0, "import log.csv --plan --changed-rows reverse"));
+    assert!(listing.contains("new: line 2 (receive, 550 l of diesel)\nnew: the reversal of entry"), "{listing}");
+    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_500);
+    assert!(
+        expect_success(cluster.run_command_line(0, "import log.csv --changed-rows reverse")).contains("1 reversed")
+    );
+    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_550);
 }
 
 fn spawn_import(cluster: &TestCluster, file_name: &str) -> Child {
     let (mut command, node) = (create_command(&cluster.get_path("")), &cluster.manifest().nodes[0]);
-    command.args(["import", file_name, "--url", &node.url, "--token", &node.token]);
+    command.args(["import", file_name, "--url", &node.url, "--token", &node.token]).args(BOOKED.split(' '));
     command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
 }
 
@@ -109,19 +129,20 @@ fn rows_that_a_lost_disk_held_are_submitted_before_the_later_ones() {
 #[test]
 fn a_row_that_the_node_or_the_client_would_refuse_stops_the_whole_file() {
     let cluster = TestCluster::start(4);
-    let count = json!({"kind": "count", "item": "rice", "quantity": 99_500});
-    let sequence = cluster.commit_entry(0, "count", &count).sequence.unwrap();
-    cluster.write_file("counts.csv", "item,counted,book_quantity\ndiesel,19990,20000\nrice,99400,99450\n");
-    expect_failure(cluster.run_command_line(0, "import counts.csv"), "nothing was imported");
+    let import_file = |file: &str| {
+        cluster.write_file("log.csv", file);
+        cluster.run_command_line(0, &format!("import log.csv {BOOKED}"))
+    };
+    let count = json!({"kind": "count", "item": "rice", "quantity": 99_500, "has_unbooked_documents": false});
+    cluster.commit_entry(0, "count", &count);
+    expect_failure(
+        import_file("item,counted,book_quantity\ndiesel,19990,20000\nrice,99400,99450\n"),
+        "nothing was imported",
+    );
     let create_log =
         |book: u64| format!("kind,item,quantity,book_quantity\nreceive,rice,7,\ncount,rice,99400,{book}\n");
-    cluster.write_file("log.csv", &create_log(99_450));
-    expect_failure(cluster.run_command_line(0, "import log.csv"), "nothing was imported");
-    let reversal = format!("kind,target_sequence,item,quantity,book\nreverse,{sequence},,,\ncount,,rice,99400,99500\n");
-    cluster.write_file("reversal.csv", &reversal);
-    expect_failure(cluster.run_command_line(0, "import reversal.csv"), "nothing was imported");
-    cluster.write_file("log.csv", &create_log(99_507));
-    expect_success(cluster.run_command_line(0, "import log.csv"));
+    expect_failure(import_file(&create_log(99_450)), "nothing was imported");
+    expect_success(import_file(&create_log(99_507)));
     assert_eq!(["diesel", "rice"].map(|item| cluster.get_stock(0, 0, item, 0)), [20_000, 99_400]);
 
     let date = cluster.get_client(0).get_status().unwrap().date;
@@ -146,7 +167,7 @@ fn an_issue_to_a_replaced_card_is_not_made_late() {
     cluster.apply_operation("date", &format!("set-date {}", date.add_days(2)));
     expect_success(cluster.run_command_line(0, &format!("date set {} 12:00", date.add_days(2))));
     cluster.write_file("issues.csv", &format!("date,kind,item,quantity,household\n{date},issue,rice,7,17\n"));
-    let output = cluster.run_command_line(0, "import issues.csv --json");
+    let output = cluster.run_command_line(0, "import issues.csv --json --rejected-rows submit");
     let result: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(result["entries"][0]["entry"]["kind"], "issue");
     expect_failure(output, "line 2: rejected");
@@ -163,34 +184,94 @@ fn a_count_follows_the_rows_of_its_file_although_they_restore_its_book_quantity(
         reply.sequence.unwrap()
     );
     cluster.write_file("log.csv", &format!("kind,item,quantity,waybill,household,book_quantity\n{rows}"));
-    assert!(expect_success(cluster.run_command_line(0, "import log.csv")).starts_with("3 applied"));
+    assert!(expect_success(cluster.run_command_line(0, &format!("import log.csv {BOOKED}"))).starts_with("3 applied"));
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_015);
 }
 
 #[test]
-fn a_typed_count_is_refused_behind_rows_that_were_imported_since_its_reading() {
+fn a_typed_count_takes_no_row_twice_that_was_imported_since_its_reading() {
     let cluster = TestCluster::start(4);
-    let client = cluster.get_client(0);
-    let yesterday = client.get_status().unwrap().date.subtract_days(1);
+    let today = cluster.get_client(0).get_status().unwrap().date;
     let count_diesel = |quantity: u64, book_quantity: u64, options: &str| {
-        cluster.run_command_line(0, &format!("submit count diesel {quantity} --book-quantity {book_quantity}{options}"))
+        cluster
+            .run_command_line(0, &format!("submit count diesel {quantity} --book-quantity {book_quantity} {options}"))
     };
-    let reply = cluster.commit_entry(0, "oil", &json!({"kind": "receive", "item": "oil", "quantity": 1}));
-    cluster.write_file("undated.csv", "kind,item,quantity\nwrite_off,diesel,100\n");
-    expect_success(cluster.run_command_line(0, "import undated.csv"));
-    let options = format!(" --after-sequence {}", reply.sequence.unwrap());
-    expect_failure(count_diesel(19_900, 20_000, &options), "this count may include its goods");
+    let import_rows = |name: &str, file: &str| {
+        cluster.write_file(name, file);
+        expect_success(cluster.run_command_line(0, &format!("import {name} --is-counted false")));
+    };
+    // Each count has seen the goods of the rows that are imported between its reading and its booking.
+    let unbooked = "--has-unbooked-documents true";
+    import_rows("undated.csv", "id,kind,item,quantity\nu,write_off,diesel,100\n");
+    expect_failure(count_diesel(19_900, 20_000, unbooked), "--is-counted true");
+    expect_success(count_diesel(19_900, 20_000, &format!("{unbooked} --is-counted true")));
+    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 19_900);
 
-    cluster.write_file("dated.csv", &format!("id,date,kind,item,quantity\nw,{yesterday},write_off,diesel,50\n"));
-    expect_success(cluster.run_command_line(0, "import dated.csv"));
-    expect_failure(count_diesel(19_850, 19_900, ""), "this count may include its goods");
+    import_rows("today.csv", &format!("id,date,kind,item,quantity\nt,{today},write_off,diesel,50\n"));
+    expect_failure(count_diesel(19_850, 19_900, unbooked), "--is-counted true");
+    expect_success(count_diesel(19_850, 19_900, &format!("{unbooked} --is-counted true")));
+    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 19_850);
+}
 
-    // Neither a scan nor a row of the present date is known to precede the count.
-    expect_success(cluster.run_command_line(0, "submit write_off diesel 7"));
-    cluster.write_file("today.csv", "id,kind,item,quantity\nr,receive,diesel,20\n");
-    expect_success(cluster.run_command_line(0, "import today.csv"));
-    expect_success(count_diesel(19_849, 19_850, ""));
-    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 19_862);
+#[test]
+fn a_typed_count_of_the_present_stock_follows_earlier_rows_that_cancel_out() {
+    let cluster = TestCluster::start(4);
+    let yesterday = cluster.get_client(0).get_status().unwrap().date.subtract_days(1);
+    cluster.write_file(
+        "log.csv",
+        &format!("Date: {yesterday}\nkind,item,quantity\nreceive,diesel,50\nwrite_off,diesel,50\n"),
+    );
+    expect_success(cluster.run_command_line(0, "import log.csv"));
+    expect_success(cluster.run_command_line(0, &format!("submit count diesel 19990 --book-quantity 20000 {BOOKED}")));
+    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 19_990);
+}
+
+#[test]
+fn the_sheet_of_a_stocktake_keeps_the_issues_since_it_was_opened() {
+    let cluster = TestCluster::start(4);
+    let issue = json!({"kind": "issue", "item": "rice", "quantity": 5, "household": 17});
+    cluster.commit_entry(0, "before", &issue);
+    let sheet = expect_success(cluster.run_command_line(0, "stocktake open"));
+    cluster.commit_entry(0, "after", &issue);
+    cluster.write_file("sheet.csv", &sheet.replace("count,rice,,,,", "count,rice,,,99990,"));
+    expect_failure(cluster.run_command_line(0, "import sheet.csv"), BOOKED);
+    assert!(
+        expect_success(cluster.run_command_line(0, &format!("import sheet.csv {BOOKED}"))).starts_with("1 applied")
+    );
+    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_985);
+}
+
+#[test]
+fn unread_columns_of_entries_and_registers_are_asked_about_once() {
+    let cluster = TestCluster::start(4);
+    for (file, options) in [
+        ("id,kind,item,quantity,State\nNUMBER,receive,diesel,40,Done\n", "--json"),
+        ("household,size,State\nNUMBER,4,Enrolled\n", "--proposal NUMBER.json"),
+    ] {
+        let import_file = |number: &str, answer: &str| {
+            cluster.write_file("file.csv", &file.replace("NUMBER", number));
+            cluster.run_command_line(0, &format!("import file.csv {}{answer}", options.replace("NUMBER", number)))
+        };
+        expect_failure(import_file("1", ""), "column \"State\", with");
+        expect_success(import_file("1", " --ignore-other-columns"));
+        expect_success(import_file("2", " --state-dir other-host"));
+    }
+    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_080);
+}
+
+#[test]
+fn a_tally_sheet_beyond_the_monthly_limit_books_nothing_and_no_half_of_a_row() {
+    let cluster = TestCluster::start(4);
+    cluster.apply_operation("limit", "set-late-issues true --max-monthly-count 3");
+    let date = cluster.get_client(0).get_status().unwrap().date;
+    cluster.write_file("tally.csv", &format!("Date: {date}\nhousehold,rice,kerosene\n1,5,2\n2,5,2\n3,5,2\n4,5,2\n"));
+    let get_stocks = || ["rice", "kerosene"].map(|item| cluster.get_stock(0, 0, item, 0));
+    let output = cluster.run_command_line(0, "import tally.csv");
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("ignored"), "{output:?}");
+    expect_failure(output, "would reject these rows:\n  - line 6: ");
+    assert_eq!(get_stocks(), [100_000, 20_000]);
+    expect_failure(cluster.run_command_line(0, "import tally.csv --rejected-rows submit"), "line 6: rejected");
+    assert_eq!(get_stocks(), [100_000 - 15, 20_000 - 6]);
 }
 
 #[test]
@@ -216,7 +297,10 @@ fn a_tally_row_is_compared_with_the_scan_of_another_card_of_its_household() {
     for cards in [&[901][..], &[800], &[901, 1, 2, 3], &[800, 1, 2, 3]] {
         let rows = String::from_iter(cards.iter().map(|card| format!("{card},10\n")));
         cluster.write_file("tally.csv", &format!("Date: {date}\nhousehold,rice\n{rows}"));
-        expect_failure(cluster.run_command_line(0, "import tally.csv"), "line 3: the row equals entry");
+        expect_failure(
+            cluster.run_command_line(0, "import tally.csv"),
+            &format!("line 3 of {date} (late_issue, 10 kg of rice, card {}) may be entry", cards[0]),
+        );
     }
     cluster.write_file("tally.csv", &format!("Date: {date}\nhousehold,rice\n901,10\n800,10\n1,10\n"));
     for command_line in ["import tally.csv --matching-rows skip", "import tally.csv"] {
@@ -247,33 +331,27 @@ fn a_convoy_without_room_for_its_submitter_is_refused_before_any_other_row_is_bo
 }
 
 #[test]
-fn a_return_behind_an_opening_count_refuses_the_file_before_its_first_row() {
+fn a_return_of_a_counted_load_is_asked_about_before_the_first_row_is_booked() {
     let cluster = TestCluster::start(4);
-    let transfer = json!({"kind": "transfer", "item": "diesel", "quantity": 500, "counterparty": 0});
-    let reply = cluster.commit_entry(1, "load", &transfer);
-    let stock = cluster.get_stock(0, 0, "diesel", reply.height.unwrap());
-    let count = json!({"kind": "count", "item": "diesel", "quantity": stock + 500, "reason_code": "opening"});
-    let count_reply = cluster.commit_entry(0, "count", &count);
-    let rows = format!("a,receive,rice,10,\nb,return,,,1-{}\nc,receive,rice,100,\n", reply.sequence.unwrap());
-    cluster.write_file("log.csv", &format!("id,kind,item,qty,waybill\n{rows}"));
-    expect_failure(cluster.run_command_line(0, "import log.csv"), "found a surplus that may be these goods");
-    assert_eq!(["a", "c"].map(|id| cluster.get_client(0).get_entry(id, 0).unwrap().is_some()), [false, false]);
-
-    let rows = format!("undo,reverse,{},\nback,return,,1-{}\n", count_reply.sequence.unwrap(), reply.sequence.unwrap());
-    cluster.write_file("remedy.csv", &format!("id,kind,target_sequence,waybill\n{rows}"));
-    let output = cluster.run_command_line(0, "import remedy.csv");
-    assert!(output.status.success(), "{output:?}");
-}
-
-#[test]
-#[should_panic(expected = "known bug: return_behind_count_in_file")]
-fn a_return_behind_an_opening_count_of_its_file_books_all_rows_or_none() {
-    let cluster = TestCluster::start(4);
-    let transfer = json!({"kind": "transfer", "item": "diesel", "quantity": 500, "counterparty": 0});
-    let reply = cluster.commit_entry(1, "load", &transfer);
-    let stock = cluster.get_stock(0, 0, "diesel", reply.height.unwrap());
-    let rows = format!("a,count,diesel,{},opening,\nb,return,,,,1-{}\n", stock + 500, reply.sequence.unwrap());
-    cluster.write_file("log.csv", &format!("id,kind,item,qty,reason_code,waybill\n{rows}"));
-    expect_failure(cluster.run_command_line(0, "import log.csv"), "found a surplus that may be these goods");
-    assert!(cluster.get_client(0).get_entry("a", 0).unwrap().is_none(), "known bug: return_behind_count_in_file");
+    for (depot, has_count_row) in [(0, false), (2, true)] {
+        let transfer = json!({"kind": "transfer", "item": "diesel", "quantity": 500, "counterparty": depot});
+        let reply = cluster.commit_entry(1, &format!("load-{depot}"), &transfer);
+        let stock = cluster.get_stock(depot, depot, "diesel", reply.height.unwrap());
+        let count = format!("count-{depot},count,diesel,{},opening,\n", stock + 500);
+        let (header, options) = ("id,kind,item,qty,reason_code,waybill\n", "--has-unbooked-documents true");
+        if !has_count_row {
+            cluster.write_file("count.csv", &format!("{header}{count}"));
+            expect_success(cluster.run_command_line(depot, &format!("import count.csv {options}")));
+        }
+        let rows = format!(
+            "a-{depot},receive,rice,10,,\n{}b-{depot},return,,,,1-{}\n",
+            if has_count_row { &count } else { "" },
+            reply.sequence.unwrap()
+        );
+        cluster.write_file("log.csv", &format!("{header}{rows}"));
+        expect_failure(cluster.run_command_line(depot, &format!("import log.csv {options}")), "--is-counted true");
+        assert_eq!(cluster.get_client(depot).get_entry(&format!("a-{depot}"), 0).unwrap(), None);
+        expect_success(cluster.run_command_line(depot, &format!("import log.csv {options} --is-counted true")));
+        assert_eq!(cluster.get_stock(depot, depot, "diesel", 0), stock);
+    }
 }

@@ -9,11 +9,12 @@ use clap::ValueEnum;
 use encoding_rs::Encoding;
 use slotledger_ledger::{Catalog, Registration};
 use slotledger_records::import::{
-    Column, Content, DateOrder, DecimalMark, GroupedCards, ImportOptions, MAX_FILE_BYTES, Messages, ParsedFile,
-    parse_file,
+    Answers, Column, Content, DateOrder, DecimalMark, GroupedCards, ImportOptions, MAX_FILE_BYTES, Messages,
+    ParsedFile, check_unread_parts, parse_file,
 };
 
 use crate::output::print_diagnostic;
+use crate::questions::ask_question;
 
 /// Flatten this into the arguments of each command that reads a spreadsheet.
 #[derive(clap::Args)]
@@ -25,6 +26,12 @@ pub struct FormatArguments {
     /// Do not read this column
     #[arg(long = "ignore-column", value_name = "NAME")]
     ignored_columns: Vec<String>,
+    /// No column that is not read changes or cancels a row; a node remembers that for files with these columns
+    #[arg(long)]
+    ignore_other_columns: bool,
+    /// No text outside the table gives the rows a date, a unit, a lot or a depot; a node remembers that for this text
+    #[arg(long)]
+    ignore_text: bool,
     /// How to read a number such as 1,250
     #[arg(long)]
     decimal_mark: Option<DecimalMark>,
@@ -57,10 +64,21 @@ impl FormatArguments {
     /// Reads the household register at `path`. `catalog` has the names of the depots.
     pub fn read_register(&self, path: &Path, catalog: &Catalog) -> anyhow::Result<Vec<Registration>> {
         let options = ImportOptions { catalog: Some(catalog.clone()), is_register: true, ..Default::default() };
-        match self.open_file(path, options)?.read_content()? {
+        let ParsedFile { content, unread_parts, messages, .. } = self.open_file(path, options)?.parse_rows()?;
+        check_messages(path, &messages)?;
+        if let Err(question) = check_unread_parts(&unread_parts, &[], &self.complete_answers(Answers::default())) {
+            // Its only answer is to ignore them.
+            ask_question(&question)?;
+        }
+        match content {
             Content::Register(households) if !households.is_empty() => Ok(households),
             _ => bail!("{} has no households; a register has the columns household and size", path.display()),
         }
+    }
+
+    /// Adds the user's answers about unread parts to `other_answers`.
+    pub(super) fn complete_answers(&self, other_answers: Answers) -> Answers {
+        Answers { ignore_other_columns: self.ignore_other_columns, ignore_text: self.ignore_text, ..other_answers }
     }
 
     /// Reads the file at `path`, and completes `other_options` with the user's.
@@ -76,7 +94,6 @@ impl FormatArguments {
             grouped_cards: self.grouped_cards,
             date_order: self.date_order,
             column_overrides: columns.chain(self.ignored_columns.iter().map(|name| (name.clone(), None))).collect(),
-            file_stem: path.file_stem().unwrap_or_default().to_string_lossy().into(),
             ..other_options
         };
         let mut bytes = Vec::new();
@@ -96,12 +113,6 @@ pub(super) struct Spreadsheet<'a> {
 impl Spreadsheet<'_> {
     pub fn parse_rows(&self) -> anyhow::Result<ParsedFile> {
         parse_file(&self.bytes, &self.options).with_context(|| format!("cannot import {}", self.path.display()))
-    }
-
-    /// Parses the file, prints its notices and errors, and fails if there is an error.
-    pub fn read_content(&self) -> anyhow::Result<Content> {
-        let ParsedFile { content, messages, .. } = self.parse_rows()?;
-        check_messages(self.path, &messages).map(|()| content)
     }
 }
 

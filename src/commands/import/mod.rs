@@ -3,19 +3,20 @@
 mod format;
 mod node_state;
 mod notes;
+mod report;
 mod submitter;
 
-use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
-use serde_json::json;
 use slotledger_ceremony::files::read_json;
 use slotledger_client::{Client, ClientError};
-use slotledger_http_api::EntryStatus;
-use slotledger_ledger::{Date, EntryKind, Genesis, Operation, Registration};
+use slotledger_ledger::{Date, EntryKind, Genesis, Operation, Question, Registration};
 use slotledger_records::import::{
-    Content, ImportNote, ImportOptions, MatchingRows, Messages, ParsedFile, PlanOptions, parse_kind, plan_import,
+    Answers, Content, ImportNote, ImportOptions, Messages, ParsedFile, PlanInput, Submission, check_unread_parts,
+    parse_kind, plan_import, prepare_series,
 };
 
 pub use self::format::FormatArguments;
@@ -23,19 +24,21 @@ use self::{
     format::{Spreadsheet, check_messages},
     node_state::NodeReader,
     notes::{NoteDirectory, read_node_notes, write_node_notes},
-    submitter::{OutdatedPlan, RowResult, Submitter},
+    report::{print_plan, print_results},
+    submitter::{OutdatedPlan, Submitter, count_predictable_steps},
 };
 use super::admin::write_proposals;
 use crate::bulk_submission::TimeoutArguments;
 use crate::connection::ConnectionArguments;
 use crate::output::{print_diagnostic, print_json, print_line};
+use crate::questions::ask_question;
 
 /// The time that another import gets before this one compares its file again.
 const REPLAN_DELAY: Duration = Duration::from_secs(1);
 
 /// Import entries, counts, a tally sheet or a household register from a CSV or .xlsx file
 ///
-/// Nothing is submitted unless every row is valid. Importing a file again changes nothing.
+/// Nothing is submitted unless every row is valid and every question is answered. Importing a file again changes nothing.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The CSV file, or the workbook whose first sheet to read
@@ -43,6 +46,9 @@ pub struct Arguments {
     /// Check the file and list every invalid line, without a node
     #[arg(long)]
     dry_run: bool,
+    /// List the new, unchanged, changed and removed rows, and submit nothing
+    #[arg(long = "plan", conflicts_with_all = ["dry_run", "proposal_path"])]
+    is_plan: bool,
     /// With --dry-run, also check codes, names and units against this genesis file's catalog
     #[arg(long = "genesis", value_name = "FILE", requires = "dry_run")]
     genesis_path: Option<PathBuf>,
@@ -61,23 +67,16 @@ pub struct Arguments {
     /// Prepended to each id, or to the entry's number in a file without ids
     #[arg(long, value_name = "TEXT")]
     id_prefix: Option<String>,
-    /// What rows are that equal earlier entries [default: such a row is an error]
-    #[arg(long)]
-    matching_rows: Option<MatchingRows>,
-    /// What rows are that may be edited forms of earlier rows; either keeps removed rows booked, and skip cancelled ones too [default: such a row is an error]
-    #[arg(long)]
-    changed_rows: Option<MatchingRows>,
-    /// Book rows that are older than a count, although that count may include them
-    #[arg(long)]
+    /// The same as --is-counted false
+    #[arg(long, conflicts_with = "is_counted")]
     ignore_later_counts: bool,
-    /// Submit the rows again that the ledger rejected in an earlier import
-    #[arg(long)]
-    retry_rejected: bool,
     /// Print each entry's result as JSON; with --dry-run, the parsed rows
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     timeout: TimeoutArguments,
+    #[command(flatten)]
+    answers: Answers,
     #[command(flatten)]
     format: FormatArguments,
     #[command(flatten)]
@@ -94,35 +93,65 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         ..Default::default()
     };
     let mut file = arguments.format.open_file(&arguments.file, options)?;
+    let mut answers = arguments.format.complete_answers(arguments.answers.clone());
+    answers.is_counted = answers.is_counted.or(arguments.ignore_later_counts.then_some(false));
     if arguments.dry_run {
-        let genesis = arguments.genesis_path.as_deref().map(read_json::<Genesis>).transpose()?;
-        file.options.catalog = genesis.map(|genesis| genesis.catalog().clone());
-        return match file.read_content()? {
-            content if arguments.json => print_json(&content),
-            Content::Entries(entries) => print_line(format!("{} valid entries", entries.len())),
-            Content::Register(households) => print_line(format!("{} valid households", households.len())),
-        };
+        return check_file(&arguments, file, &answers);
     }
     let client = connect_to_node(&arguments)?;
     let node = NodeReader { client: &client, timeout: &arguments.timeout };
-    let mut submitter = Submitter::new(&node);
-    let (mut deadline, mut is_first_plan) = (arguments.timeout.compute_deadline(), true);
+    let submitter = Submitter::new(&node);
+    let mut importer = Importer { arguments: &arguments, node: &node, submitter, printed_notices: HashSet::new() };
+    let (mut deadline, mut is_first_replan) = (arguments.timeout.compute_deadline(), true);
     loop {
-        let submitted_count = submitter.count_submitted_rows();
-        let error = match import_file(&arguments, &node, &mut file, &mut submitter, is_first_plan) {
+        let submitted_count = importer.submitter.count_submitted_rows();
+        let error = match importer.import_file(&mut file, &answers) {
+            Ok(None) => return Ok(()),
+            Ok(Some(question)) => {
+                let answer = ask_question(&question).with_context(|| importer.describe_progress())?;
+                answers.merge_fields(&answer.fields).with_context(|| format!("cannot answer: {}", question.text))?;
+                deadline = arguments.timeout.compute_deadline();
+                continue;
+            }
             Err(error) if error.is::<OutdatedPlan>() => error,
-            result => return result,
+            Err(error) => return Err(error),
         };
-        if submitter.count_submitted_rows() > submitted_count {
+        if importer.submitter.count_submitted_rows() > submitted_count {
             deadline = arguments.timeout.compute_deadline();
         }
         if Instant::now() >= deadline {
             return Err(error);
         }
-        if std::mem::take(&mut is_first_plan) {
+        if std::mem::take(&mut is_first_replan) {
             print_diagnostic(format!("note: {}; comparing the file again", error.root_cause()));
         }
         std::thread::sleep(REPLAN_DELAY);
+    }
+}
+
+/// Returns the name of the file's source, without the extension of a spreadsheet.
+fn get_source_name(path: &Path, answers: &Answers) -> String {
+    let Some(name) = &answers.source else { return path.file_stem().unwrap_or_default().to_string_lossy().into() };
+    let is_extension = |text: &str| ["csv", "tsv", "txt", "xlsx"].iter().any(|it| it.eq_ignore_ascii_case(text));
+    name.rsplit_once('.')
+        .filter(|(_, extension)| is_extension(extension))
+        .map_or(name.as_str(), |(stem, _)| stem)
+        .to_owned()
+}
+
+/// Prints the rows of `file`. An unread part is no failure, because the node may have the user's answer.
+fn check_file(arguments: &Arguments, mut file: Spreadsheet, answers: &Answers) -> anyhow::Result<()> {
+    let genesis = arguments.genesis_path.as_deref().map(read_json::<Genesis>).transpose()?;
+    file.options.catalog = genesis.map(|genesis| genesis.catalog().clone());
+    let ParsedFile { content, unread_parts, messages, .. } = file.parse_rows()?;
+    check_messages(&arguments.file, &messages)?;
+    if let Err(question) = check_unread_parts(&unread_parts, &[], answers) {
+        print_diagnostic(format!("note: an import will ask this once. {}", question.text));
+    }
+    match content {
+        content if arguments.json => print_json(&content),
+        Content::Entries(entries) => print_line(format!("{} valid entries", entries.len())),
+        Content::Register(households) => print_line(format!("{} valid households", households.len())),
     }
 }
 
@@ -143,104 +172,115 @@ fn connect_to_node(arguments: &Arguments) -> anyhow::Result<Client> {
     }
 }
 
-/// Compares `file` with the node's entries, and submits its new rows.
-fn import_file(
-    arguments: &Arguments,
-    node: &NodeReader,
-    file: &mut Spreadsheet,
-    submitter: &mut Submitter,
-    is_first_plan: bool,
-) -> anyhow::Result<()> {
-    let submitted_count = submitter.count_submitted_rows();
-    let report_messages = |mut messages: Messages| {
-        messages.notices.retain(|_| is_first_plan);
-        if submitted_count == 0 || messages.errors.is_empty() {
-            return check_messages(&arguments.file, &messages);
-        }
-        messages.errors.iter().for_each(|message| print_diagnostic(message.to_string()));
-        bail!("stopped after {submitted_count} entries, because the node's entries changed during the import")
-    };
-    let catalog = node.read("/v1/catalog", &[])?;
-    let mut depot = node.read_depot_state(&catalog)?;
-    let history = arguments.proposal_path.is_none().then(|| node.read_history(&mut depot)).transpose()?;
-    let (depot_index, today) = (depot.index, depot.date);
-    (file.options.depot, file.options.catalog) = (Some(depot), Some(catalog.clone()));
-    let ParsedFile { content, identity, mut messages } = file.parse_rows()?;
-    let entries = match content {
-        Content::Entries(entries) => entries,
-        Content::Register(households) => {
-            return report_messages(messages).and_then(|()| propose_register(arguments, node, &households));
-        }
-    };
-    messages.errors.extend(node.check_cards(&entries)?.errors);
-    report_messages(messages)?;
-    let mut history = history.context("--proposal applies to a register, and the file holds entries")?;
-
-    let notes =
-        NoteDirectory::open(arguments.connection.get_state_directory()?, &node.read_status()?.chain_id, depot_index)?;
-    let mut earlier_notes = notes.read_notes(history.submissions.first().is_some_and(|it| it.is_orphan()))?;
-    let has_note = earlier_notes.iter().any(|note| note.is_of_file(&identity));
-    earlier_notes.extend(read_node_notes(node)?);
-    let rebooked_file = Some(&identity).filter(|_| arguments.matching_rows == Some(MatchingRows::Book));
-    history.submissions = ImportNote::apply_all(earlier_notes, history.submissions, rebooked_file);
-    submitter.hide_own_rejections(&mut history);
-    node.align_cards(&entries, &mut history, today)?;
-    let options = PlanOptions {
-        matching_rows: arguments.matching_rows,
-        changed_rows: arguments.changed_rows,
-        ignore_later_counts: arguments.ignore_later_counts,
-        retry_rejected: arguments.retry_rejected,
-    };
-    let plan = plan_import(&entries, &identity, &history.submissions, &file.options, options);
-    report_messages(plan.messages.clone())?;
-    report_messages(submitter.check_steps(&plan.steps, &catalog)?)?;
-    write_node_notes(node, plan.format_node_notes())?;
-    let results = submitter.submit_steps(&plan.steps, &history, &file.options)?;
-    let sequences = results.iter().map(|result| result.reply.as_ref().filter(|reply| reply.is_applied())?.sequence);
-    if let Some(Err(error)) = plan.into_note(sequences, has_note).map(|note| notes.write_note(&note)) {
-        print_diagnostic(format!("warning: {error:#}; a later import may not recognize this version of the file"));
-    }
-    print_results(&results, arguments.json)
+struct Importer<'a> {
+    arguments: &'a Arguments,
+    node: &'a NodeReader<'a>,
+    submitter: Submitter<'a>,
+    /// The file is read again after each answer.
+    printed_notices: HashSet<String>,
 }
 
-fn print_results(results: &[RowResult], is_json: bool) -> anyhow::Result<()> {
-    let (mut applied_count, mut repeat_count, mut failure_count) = (0, 0, 0);
-    for RowResult { line, reply, is_repeat, is_in_later_period } in results {
-        let failure = reply.as_ref().and_then(|reply| match reply.status {
-            EntryStatus::Unknown => Some("unknown: the node lost the result; import the file again".to_owned()),
-            _ if !reply.is_applied() => {
-                Some(format!("rejected: {}", reply.verdict.reason.as_deref().unwrap_or_default()))
-            }
-            _ => reply.sequence.filter(|_| *is_in_later_period).map(|sequence| {
-                format!("entry {sequence} was charged to the next ration period; reverse it and import again")
-            }),
-        });
-        match failure {
-            Some(failure) => {
-                failure_count += 1;
-                print_diagnostic(format!("line {line}: {failure}"));
-            }
-            None if *is_repeat => repeat_count += 1,
-            None => applied_count += 1,
+impl Importer<'_> {
+    /// Compares `file` with the node's entries, and submits its new rows. Returns the question that prevents that.
+    fn import_file(&mut self, file: &mut Spreadsheet, answers: &Answers) -> anyhow::Result<Option<Question>> {
+        let Self { arguments, node, .. } = *self;
+        let catalog = node.retry(Client::get_catalog)?;
+        let mut depot = node.read_depot_state(&catalog)?;
+        let history = arguments.proposal_path.is_none().then(|| node.read_history(&mut depot, &catalog)).transpose()?;
+        let source = &get_source_name(&arguments.file, answers);
+        (file.options.depot, file.options.catalog, file.options.source) =
+            (Some(depot.clone()), Some(catalog.clone()), source.clone());
+        let ParsedFile { content, identity, unread_parts, messages } = file.parse_rows()?;
+        self.report_messages(messages)?;
+
+        let directory = NoteDirectory::open(
+            arguments.connection.get_state_directory()?,
+            &node.retry(Client::get_status)?.chain_id,
+            depot.index,
+        )?;
+        let has_lost_ids = history.iter().flat_map(|history| &history.submissions).any(Submission::has_lost_id);
+        let mut notes = directory.read_notes(has_lost_ids)?;
+        let host_note_count = notes.len();
+        notes.extend(read_node_notes(node)?);
+        let mut open_question = None;
+        match check_unread_parts(&unread_parts, &notes, answers) {
+            Err(question) if !arguments.is_plan => return Ok(Some(question)),
+            Err(question) => open_question = Some(question),
+            Ok(note) if !arguments.is_plan => write_node_notes(node, note.format_parts())?,
+            Ok(_) => {}
+        }
+        let entries = &match content {
+            Content::Entries(entries) => entries,
+            Content::Register(households) => return propose_register(arguments, node, &households).map(|()| None),
+        };
+        let mut history = history.context("--proposal applies to a register, and the file holds entries")?;
+        self.submitter.hide_own_rejections(&mut history);
+        node.align_cards(entries, &mut history, depot.date)?;
+
+        let (submissions, current_date) = (&history.submissions, answers.current_date.as_deref());
+        let input = PlanInput {
+            entries,
+            file: &identity,
+            source,
+            submissions,
+            notes: &notes,
+            catalog: &catalog,
+            depot: &depot,
+            answers,
+        };
+        let mut plan = plan_import(input);
+        let (mut question, mut requests) = (open_question.or(plan.question.take()), Vec::new());
+        let later_steps = plan.steps.split_off(count_predictable_steps(&plan.steps));
+        if question.is_none() {
+            self.report_messages(std::mem::take(&mut plan.messages))?;
+            self.report_messages(self.submitter.check_other_depots(&plan.steps)?)?;
+            let series =
+                prepare_series(input, &plan, |requests| self.submitter.predict_series(requests, current_date))?;
+            self.report_messages(series.messages)?;
+            (question, requests) = (series.question, series.requests);
+        }
+        if arguments.is_plan {
+            plan.steps.extend(later_steps);
+            return print_plan(&plan, input, question.as_ref(), arguments.json).map(|()| None);
+        } else if question.is_some() {
+            return Ok(question);
+        }
+
+        plan.note.unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        write_node_notes(node, plan.note.format_parts())?;
+        self.submitter.submit_steps((&plan.steps, &requests), &history, &depot, current_date)?;
+        let results = self.submitter.collect_results(&plan, &history)?;
+        if !later_steps.is_empty() {
+            bail!(OutdatedPlan("the node cannot predict so many rows at once, so they are booked in parts"));
+        }
+        let sequences = results.iter().map(|result| result.reply.as_ref().filter(|reply| reply.is_applied())?.sequence);
+        let note = plan.create_host_note(
+            submissions,
+            &Vec::from_iter(sequences.take(plan.steps.len())),
+            &notes[..host_note_count],
+        );
+        if let Some(Err(error)) = note.map(|note: ImportNote| directory.write_note(&note)) {
+            print_diagnostic(format!("warning: {error:#}; if the node loses its disk, a later import will ask more"));
+        }
+        print_results(results, arguments.json).map(|()| None)
+    }
+
+    /// Prints the new ones of `messages`, and fails if one is an error.
+    fn report_messages(&mut self, mut messages: Messages) -> anyhow::Result<()> {
+        messages.notices.retain(|notice| self.printed_notices.insert(notice.to_string()));
+        if self.submitter.count_submitted_rows() == 0 || messages.errors.is_empty() {
+            return check_messages(&self.arguments.file, &messages);
+        }
+        messages.errors.iter().for_each(|message| print_diagnostic(message.to_string()));
+        bail!(self.describe_progress())
+    }
+
+    fn describe_progress(&self) -> String {
+        match self.submitter.count_submitted_rows() {
+            0 => "nothing was imported".to_owned(),
+            count => format!("stopped after {count} entries, because the node's entries changed during the import"),
         }
     }
-    let replies = Vec::from_iter(results.iter().filter_map(|result| result.reply.as_ref()));
-    if replies.iter().any(|reply| reply.verdict.reason.is_some()) {
-        print_diagnostic(
-            "note: --retry-rejected submits rejected rows again; add --late for goods that are already gone",
-        );
-    }
-    if is_json {
-        print_json(&json!({
-            "applied_count": applied_count, "repeat_count": repeat_count, "failure_count": failure_count, "entries": replies,
-        }))?;
-    } else {
-        print_line(format!(
-            "{applied_count} applied, {repeat_count} imported earlier, {failure_count} rejected or unknown"
-        ))?;
-    }
-    ensure!(failure_count == 0, "{failure_count} of {} entries are not confirmed as applied", results.len());
-    Ok(())
 }
 
 fn propose_register(arguments: &Arguments, node: &NodeReader, households: &[Registration]) -> anyhow::Result<()> {

@@ -1,18 +1,12 @@
 //! What an import reads from the node before it submits anything.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::time::SystemTime;
 
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
-use slotledger_client::{Client, encode_path_segment};
-use slotledger_http_api::{AtHeight, Balances, Entries, EntryReply, EntryStatus, Lots, NodeStatus, Session, Waybills};
-use slotledger_ledger::{
-    AdminView, Card, CardStatus, Catalog, Date, EntryRequest, HouseholdView, Registration, RequestError,
-};
-use slotledger_records::import::{
-    DepotState, ImportedEntry, LineMessage, Messages, RowSource, Submission, SubmissionState,
-};
+use slotledger_client::{Client, ClientError};
+use slotledger_http_api::{AtHeight, Entries, EntryReply, EntryStatus, Lots, Waybills};
+use slotledger_ledger::{Card, CardStatus, Catalog, Date, Registration};
+use slotledger_records::import::{DepotState, ImportedEntry, RowSource, Submission, SubmissionState};
 
 use crate::bulk_submission::TimeoutArguments;
 use crate::progress::create_progress_bar;
@@ -43,63 +37,21 @@ pub(super) struct NodeReader<'a> {
 }
 
 impl NodeReader<'_> {
-    pub fn read<T: DeserializeOwned>(&self, path: &str, query: &[(&str, String)]) -> anyhow::Result<T> {
-        Ok(self.client.retry_until(self.timeout.compute_deadline(), |client| client.read(path, query))?)
-    }
-
-    pub fn read_status(&self) -> anyhow::Result<NodeStatus> {
-        Ok(self.client.retry_until(self.timeout.compute_deadline(), Client::get_status)?)
+    pub fn retry<T>(&self, request: impl FnMut(&Client) -> Result<T, ClientError>) -> Result<T, ClientError> {
+        self.client.retry_until(self.timeout.compute_deadline(), request)
     }
 
     pub fn read_depot_state(&self, catalog: &Catalog) -> anyhow::Result<DepotState> {
-        let index = self.read::<Session>("/v1/session", &[])?.depot;
-        let Lots { lots } = self.read("/v1/lots", &[("depot", index.to_string())])?;
-        let (date, GenesisDate { start_date }) = (self.read_status()?.date, self.read("/v1/genesis", &[])?);
+        let index = self.retry(Client::get_session)?.depot;
+        let Lots { lots } = self.retry(|client| client.get_lots(Some(index)))?.content;
+        let (date, GenesisDate { start_date }) =
+            (self.retry(Client::get_status)?.date, self.retry(Client::get_genesis)?);
         let ration_periods =
             catalog.items.iter().filter_map(|item| Some((item.code.clone(), item.get_period(start_date, date)?)));
-        let unusable_lots = lots.iter().filter(|view| view.is_expired || view.is_recalled);
-        let unusable_lots = unusable_lots.map(|view| (view.item.clone(), view.expires_on)).collect();
-        let AtHeight { height, content: Balances { balances, .. }, .. } =
-            self.read("/v1/balances", &[("depot", index.to_string())])?;
-        let mut stocks = HashMap::from_iter(balances.into_iter().map(|view| ((view.item, None), view.stock)));
-        for view in &lots {
-            *stocks.entry((view.item.clone(), Some(view.lot.clone()))).or_default() += view.quantity;
-        }
-        let stocks = Some((height, stocks));
         let lots = lots.into_iter().map(|view| (view.item, view.lot)).collect();
-        let Waybills { waybills } = self.read("/v1/waybills", &[("depot", index.to_string())])?;
+        let Waybills { waybills } = self.retry(|client| client.get_waybills(Some(index)))?.content;
         let ration_periods = ration_periods.collect();
-        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Ok(DepotState {
-            index,
-            date,
-            unix_ms,
-            ration_periods,
-            lots,
-            stocks,
-            waybills,
-            unusable_lots,
-            ..DepotState::default()
-        })
-    }
-
-    /// Returns the stock of the goods of `count` at `depot`.
-    pub fn read_stock(&self, depot: u16, count: &EntryRequest) -> anyhow::Result<u64> {
-        let (query, is_item) = ([("depot", depot.to_string())], |item: &String| count.item.as_ref() == Some(item));
-        Ok(match &count.lot {
-            Some(lot) => {
-                let Lots { lots } = self.read("/v1/lots", &query)?;
-                lots.iter().filter(|view| is_item(&view.item) && view.lot == *lot).map(|view| view.quantity).sum()
-            }
-            None => {
-                let Balances { balances, .. } = self.read("/v1/balances", &query)?;
-                balances.iter().filter(|view| is_item(&view.item)).map(|view| view.stock).sum()
-            }
-        })
-    }
-
-    fn read_household(&self, card: Card) -> anyhow::Result<HouseholdView> {
-        self.read(&format_household_path(card), &[])
+        Ok(DepotState { index, date, ration_periods, lots, waybills, ..DepotState::default() })
     }
 
     /// Splits `households` into the suspended ones, also under a card that replaced theirs, and the others.
@@ -107,31 +59,13 @@ impl NodeReader<'_> {
         let mut groups = [Vec::new(), Vec::new()];
         for &registration in create_progress_bar("checking cards", households.len() as u64).wrap_iter(households.iter())
         {
-            let mut household = self.read_household(registration.card)?;
+            let mut household = self.retry(|client| client.get_household(registration.card))?;
             while let Some(card) = household.replaced_by {
-                household = self.read_household(card)?;
+                household = self.retry(|client| client.get_household(card))?;
             }
             groups[usize::from(household.status != CardStatus::Suspended)].push(registration);
         }
         Ok(groups)
-    }
-
-    /// Returns an error for each of `entries` whose printed card is unknown.
-    pub fn check_cards(&self, entries: &[ImportedEntry]) -> anyhow::Result<Messages> {
-        let (mut known_cards, mut messages) = (HashSet::new(), Messages::default());
-        let bar = create_progress_bar("checking cards", entries.len() as u64);
-        for ImportedEntry { line, request, .. } in bar.wrap_iter(entries.iter()) {
-            known_cards.extend(request.new_card);
-            let is_needed = |card: &Card| !known_cards.contains(card) && card.to_number().is_none();
-            let Some(card) = request.household.filter(is_needed) else { continue };
-            if self.read_household(card)?.status == CardStatus::Unknown {
-                let message = RequestError::UnregisteredCard(card).to_string();
-                messages.errors.push(LineMessage { line: *line, message });
-            } else {
-                known_cards.insert(card);
-            }
-        }
-        Ok(messages)
     }
 
     /// Gives each scan on a date of `entries` the card under which they have its household, if that card was replaced
@@ -163,21 +97,18 @@ impl NodeReader<'_> {
     /// Returns all cards that the household of `card` has had. The depot's scans rest on its node's state, even if that is stale.
     fn list_cards(&self, card: Card) -> anyhow::Result<Vec<Card>> {
         let query = [("allow_stale", "true".to_owned()), ("card", card.to_string()), ("limit", "1".to_owned())];
-        let Entries { former_cards: mut cards, .. } = self.read("/v1/entries", &query)?;
+        let Entries { former_cards: mut cards, .. } = self.retry(|client| client.search_entries(&query))?.content;
         let mut next_card = Some(card);
         while let Some(card) = next_card {
             cards.push(card);
-            next_card = self.read::<HouseholdView>(&format_household_path(card), &query[..1])?.replaced_by;
+            next_card = self.retry(|client| client.with_stale_reads(true).get_household(card))?.replaced_by;
         }
         Ok(cards)
     }
 
     /// Reads all of the depot's entries, and sets the dates of `depot` that follow from them.
-    pub fn read_history(&self, depot: &mut DepotState) -> anyhow::Result<History> {
-        let AtHeight { height, content: AdminView { results, .. }, .. } = self.read("/v1/admin", &[])?;
-        let moves = results.iter().filter(|result| result.operation == "move_stock" && result.error.is_none());
-        let move_height = moves.map(|result| result.height).max();
-        depot.moved_stock_date = move_height.map(|_| depot.date);
+    pub fn read_history(&self, depot: &mut DepotState, catalog: &Catalog) -> anyhow::Result<History> {
+        let AtHeight { height, .. } = self.retry(|client| client.get_balances(Some(depot.index)))?;
         let mut submissions = Vec::new();
         for is_without_id in [false, true] {
             let mut query = vec![("limit", PAGE_LENGTH.to_string())];
@@ -195,16 +126,12 @@ impl NodeReader<'_> {
                     Vec::from_iter(end_ticket.map(|ticket: u64| ("before", ticket.to_string()))).as_slice(),
                 ]
                 .concat();
-                let Entries { entries, gap_end_date, .. } = self.read("/v1/entries", &page_query)?;
+                let Entries { entries, gap_end_date, .. } =
+                    self.retry(|client| client.search_entries(&page_query))?.content;
                 depot.gap_end_date = depot.gap_end_date.max(gap_end_date);
-                let later_dates =
-                    entries.iter().filter(|reply| reply.height >= move_height).filter_map(|reply| reply.date);
-                depot.moved_stock_date = depot.moved_stock_date.map(|date| later_dates.fold(date, Date::min));
                 let is_last_page = entries.len() < PAGE_LENGTH;
                 end_ticket = entries.last().map(|reply| reply.ticket);
-                // A node of release 0.1.0 ignores `without_id`.
-                let replies = entries.into_iter().filter(|reply| reply.id.is_empty() == is_without_id);
-                submissions.extend(replies.map(|reply| convert_reply(reply, depot.date)));
+                submissions.extend(entries.into_iter().map(|reply| convert_reply(reply, depot.date, catalog)));
                 if is_last_page {
                     break;
                 }
@@ -219,12 +146,8 @@ impl NodeReader<'_> {
     }
 }
 
-fn format_household_path(card: Card) -> String {
-    format!("/v1/households/{}", encode_path_segment(&card.to_string()))
-}
-
 /// `today` is the ledger's date.
-fn convert_reply(reply: EntryReply, today: Date) -> Submission {
+fn convert_reply(reply: EntryReply, today: Date, catalog: &Catalog) -> Submission {
     let state = match reply.status {
         // An entry without id is in the ledger, even if its outcome is unknown.
         EntryStatus::Unknown if !reply.id.is_empty() => SubmissionState::Unknown,
@@ -232,9 +155,9 @@ fn convert_reply(reply: EntryReply, today: Date) -> Submission {
         _ if reply.reversed_by.is_some() => SubmissionState::Reversed,
         _ => SubmissionState::Accepted,
     };
-    let EntryReply { id, entry: request, sequence, height, submitted_by, submitted_unix_ms, .. } = reply;
+    let EntryReply { id, entry: request, sequence, submitted_unix_ms, .. } = reply;
     // The node's clock may be wrong, so it only widens the range of dates, by at most the duration of a stall.
-    let clock_date = Date::from_unix_seconds((submitted_unix_ms / 1000) as i64);
+    let clock_date = catalog.utc_offset.get_date(submitted_unix_ms);
     let (first_date, date) = match (reply.date, reply.status) {
         (Some(date), _) => (date, date),
         (None, EntryStatus::Pending) => (today, clock_date.clamp(today, today.add_days(MAX_STALL_DAYS))),
@@ -244,19 +167,7 @@ fn convert_reply(reply: EntryReply, today: Date) -> Submission {
     let is_plausible = (first_date.subtract_days(MAX_STALL_DAYS)..first_date).contains(&clock_date);
     let submitted_on = if is_plausible { clock_date } else { first_date };
     let source = RowSource::parse(&id, reply.source.as_deref());
-    let movements = reply.movements.map(|all| all.into_iter().map(|it| (it.item, it.lot, it.quantity)).collect());
-    Submission {
-        id,
-        node_id: None,
-        request,
-        source,
-        state,
-        date,
-        submitted_on,
-        movements,
-        sequence,
-        height,
-        submitted_by,
-        submitted_unix_ms,
-    }
+    let local_minutes = ((submitted_unix_ms / 1000) as i64 + catalog.utc_offset.to_seconds()).div_euclid(60);
+    let submitted_minutes = (clock_date == date).then_some(local_minutes.rem_euclid(24 * 60) as u16);
+    Submission { id, request, source, state, date, submitted_on, sequence, submitted_minutes }
 }

@@ -4,8 +4,8 @@ use std::{fs, path::PathBuf};
 
 use anyhow::Context;
 use slotledger_ceremony::files::{Access, read_json, replace_file};
-use slotledger_client::{Client, ClientError};
-use slotledger_http_api::{NewNote, Note, Notes};
+use slotledger_client::ClientError;
+use slotledger_http_api::{NewNote, Notes};
 use slotledger_records::import::ImportNote;
 
 use super::node_state::NodeReader;
@@ -14,15 +14,11 @@ const NOTE_EXTENSION: &str = "json";
 /// The file with [`ImportNote::booked_rows`].
 const ROWS_EXTENSION: &str = "rows";
 
-/// Returns the node's notes, oldest first. A node of an earlier release has none.
+/// Returns the node's notes, oldest first.
 pub(super) fn read_node_notes(node: &NodeReader) -> anyhow::Result<Vec<ImportNote>> {
     let (mut import_notes, mut last_number) = (Vec::new(), 0);
     loop {
-        let read_page = |client: &Client| client.read("/v1/notes", &[("after", last_number.to_string())]);
-        let notes = match node.client.retry_until(node.timeout.compute_deadline(), read_page) {
-            Err(ClientError::Refused { status: 404, .. }) => Vec::new(),
-            result => result.map(|Notes { notes }| notes)?,
-        };
+        let Notes { notes } = node.retry(|client| client.list_notes(last_number))?;
         let Some(last_note) = notes.last() else { return Ok(import_notes) };
         last_number = last_note.number;
         // Other programs may store notes too.
@@ -30,12 +26,11 @@ pub(super) fn read_node_notes(node: &NodeReader) -> anyhow::Result<Vec<ImportNot
     }
 }
 
-/// Stores `texts` in order, unless the node is of an earlier release or the token an auditor's, which decides nothing for others.
+/// Stores `texts` in order, unless the token is an auditor's, which decides nothing for others.
 pub(super) fn write_node_notes(node: &NodeReader, texts: Vec<String>) -> anyhow::Result<()> {
     for note in texts.into_iter().map(|text| NewNote { text }) {
-        let post_note = |client: &Client| client.post::<Note>("/v1/notes", &note, 0);
-        match node.client.retry_until(node.timeout.compute_deadline(), post_note) {
-            Err(ClientError::Refused { status: 403 | 404, .. }) => break,
+        match node.retry(|client| client.append_note(&note)) {
+            Err(ClientError::Refused { status: 403, .. }) => break,
             result => result.context("cannot store the import's note on the node; repeat the command")?,
         };
     }
@@ -70,12 +65,12 @@ impl NoteDirectory {
         let mut notes: Vec<_> = notes
             .collect::<Result<_, _>>()
             .context("the note of an earlier import is damaged; restore or delete that file")?;
-        notes.sort_by_key(ImportNote::get_unix_ms);
+        notes.sort_by_key(|note| note.unix_ms);
         Ok(notes)
     }
 
     pub fn write_note(&self, note: &ImportNote) -> anyhow::Result<()> {
-        let path = self.0.join(note.format_name());
+        let path = self.0.join(format!("{}-{}", note.unix_ms, note.get_version()));
         if !note.booked_rows.is_empty() {
             replace_file(
                 &path.with_extension(ROWS_EXTENSION),

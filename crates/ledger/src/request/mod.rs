@@ -234,11 +234,6 @@ impl EntryRequest {
         }
     }
 
-    /// Returns whether the request may describe the stock of an earlier time.
-    pub fn is_backdated(&self) -> bool {
-        matches!(self.kind, EntryKind::LateIssue | EntryKind::Confirm) || self.book_quantity.is_some()
-    }
-
     /// Returns a request of `kind` with `item` and `quantity`.
     pub fn with_item(kind: EntryKind, item: &str, quantity: impl Into<Quantity>) -> Self {
         Self { item: Some(item.to_owned()), quantity: Some(quantity.into()), ..Self::new(kind) }

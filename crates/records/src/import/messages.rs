@@ -5,7 +5,10 @@ use std::fmt;
 /// The largest file, and the largest uncompressed content of an .xlsx file.
 pub const MAX_FILE_BYTES: usize = 256 << 20;
 /// The header must be among this many non-empty rows.
-pub(super) const MAX_HEADER_ROW: usize = 25;
+pub(crate) const MAX_HEADER_ROW: usize = 25;
+
+/// The most rows or entries that a question lists.
+const MAX_LIST_LENGTH: usize = 20;
 
 /// A message about one row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,20 +61,20 @@ pub enum ImportError {
 }
 
 impl Messages {
-    pub(super) fn add_error(&mut self, line: u64, message: impl Into<String>) {
+    pub(crate) fn add_error(&mut self, line: u64, message: impl Into<String>) {
         self.errors.push(LineMessage { line, message: message.into() });
     }
 
-    pub(super) fn add_notice(&mut self, line: u64, message: impl Into<String>) {
+    pub(crate) fn add_notice(&mut self, line: u64, message: impl Into<String>) {
         self.notices.push(LineMessage { line, message: message.into() });
     }
 
     /// Returns the value of `result`, or records its error for `line`.
-    pub(super) fn record_result<T>(&mut self, line: u64, result: Result<T, String>) -> Option<T> {
+    pub(crate) fn record_result<T>(&mut self, line: u64, result: Result<T, String>) -> Option<T> {
         result.map_err(|message| self.add_error(line, message)).ok()
     }
 
-    pub(super) fn sort_by_line(&mut self) {
+    pub(crate) fn sort_by_line(&mut self) {
         for messages in [&mut self.errors, &mut self.notices] {
             messages.sort_by_key(|message| message.line);
             messages.dedup();
@@ -80,7 +83,7 @@ impl Messages {
 }
 
 impl ImportError {
-    pub(super) fn at_header(line: u64, message: String) -> Self {
+    pub(crate) fn at_header(line: u64, message: String) -> Self {
         Self::InvalidHeader(LineMessage { line, message })
     }
 }
@@ -89,4 +92,11 @@ impl fmt::Display for LineMessage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "line {}: {}", self.line, self.message)
     }
+}
+
+/// Returns each of the first `descriptions` on a line of its own, and the number of the others.
+pub(crate) fn format_list(descriptions: impl ExactSizeIterator<Item = String>) -> String {
+    let omitted_count = descriptions.len().saturating_sub(MAX_LIST_LENGTH);
+    let summary = (omitted_count > 0).then(|| format!("and {omitted_count} more; --plan lists all rows"));
+    descriptions.take(MAX_LIST_LENGTH).chain(summary).map(|text| format!("\n  - {text}")).collect()
 }

@@ -1,21 +1,23 @@
 //! Importing spreadsheets.
 
-mod appended_rows;
-mod dates;
-mod edits;
+mod counts;
 mod forms;
 mod meaning;
 mod misreadings;
 mod node;
-mod random_edits;
+mod releases;
 mod repeats;
+mod sheets;
 mod sources;
+mod unread;
 mod versions;
 mod workbooks;
 
 use serde_json::Value;
 use slotledger_ledger::{Catalog, Date, Depot, EntryRequest, WaybillView};
-use slotledger_records::import::{Content, DepotState, ImportOptions, ImportedEntry, parse_file};
+use slotledger_records::import::{
+    Answers, Content, DepotState, ImportOptions, ImportedEntry, check_unread_parts, parse_file,
+};
 
 #[track_caller]
 fn parse_content(file: impl AsRef<[u8]>, options: &ImportOptions) -> Content {
@@ -119,4 +121,23 @@ fn assert_refused(file: impl AsRef<[u8]>, expected_line: u64, expected_cause: &s
     let is_expected =
         |error: &String| error.starts_with(&format!("line {expected_line}: ")) && error.contains(expected_cause);
     assert!(errors.iter().any(is_expected), "{errors:?} for {}", String::from_utf8_lossy(file.as_ref()));
+}
+
+/// Returns the text of the question about the unread parts of the valid `file`.
+#[track_caller]
+fn find_question(file: impl AsRef<[u8]>, options: &ImportOptions) -> Option<String> {
+    let parsed = parse_file(file.as_ref(), options).unwrap();
+    check_unread_parts(&parsed.unread_parts, &[], &Answers::default()).err().map(|question| question.text)
+}
+
+#[track_caller]
+fn assert_asked(file: impl AsRef<[u8]>, expected_part: &str) {
+    let question = find_question(&file, &create_catalog_options());
+    let is_expected = question.as_ref().is_some_and(|text| text.contains(expected_part));
+    assert!(is_expected, "{question:?} for {}", String::from_utf8_lossy(file.as_ref()));
+}
+
+#[track_caller]
+fn assert_not_asked(file: impl AsRef<[u8]>) {
+    assert_eq!(find_question(&file, &create_catalog_options()), None, "{}", String::from_utf8_lossy(file.as_ref()));
 }

@@ -1,9 +1,11 @@
 //! Nothing that changes a row's meaning is dropped.
 
 use serde_json::json;
-use slotledger_records::import::{Column, ImportOptions};
+use slotledger_records::import::ImportOptions;
 
-use crate::{assert_entries, assert_refused, create_catalog_options, format_entries, list_notices, parse_valid};
+use crate::{
+    assert_asked, assert_entries, assert_refused, create_catalog_options, format_entries, list_notices, parse_valid,
+};
 
 const TWO_RECEIPTS: [&str; 2] = ["receive diesel 400", "receive diesel 200"];
 
@@ -75,7 +77,7 @@ fn doubtful_units_are_refused() {
     assert_entries("item,Counted (kg),book_quantity\nrice,80,90\n", &["count rice 80 book_quantity=90"]);
     assert_refused("kind,item,Quantity (kg),unit\nreceive,rice,3,bags\n", 2, "the column of units has \"bags\"");
     assert_refused("kind,item,quantity,unit\nreceive,beans,3,kg\nreceive,beans,4,\n", 3, "the unit is missing");
-    assert_refused("All quantities in kg\nkind,item,quantity\nreceive,beans,3\n", 3, "a title names the unit kg");
+    assert_asked("All quantities in kg\nkind,item,quantity\nreceive,beans,3\n", "names the unit kg");
     assert_entries("All quantities in kg\nkind,item,quantity\nreceive,rice,3\n", &["receive rice 3"]);
 }
 
@@ -120,45 +122,6 @@ fn a_ratio_is_not_the_column_after_its_slash() {
         );
     }
     assert_entries("kind,item,quantity,Price/unit,Price/item\nreceive,rice,5,4,3\n", &["receive rice 5"]);
-}
-
-#[test]
-fn an_unknown_column_that_seems_to_matter_is_refused() {
-    for (name, value, expected_cause) in [
-        ("Manufacturer's batch", "X9", "be the row's lot"),
-        ("Charge", "amx2", "be the row's lot"),
-        ("Einheit", "kg", "be the row's unit"),
-        ("Pack size", "100", "change the row's quantity"),
-        ("Doses per box", "100", "change the row's quantity"),
-        ("Qty damaged", "3", "change the row's quantity"),
-        ("Qty received", "7", "be the row's quantity"),
-        ("Void?", "yes", "cancel the row"),
-        ("Delivered", "No", "cancel the row"),
-        ("Remarks", "CANCELLED", "cancel the row"),
-        ("Remarks", "Cancelled - truck returned", "cancel the row"),
-        ("Test", "yes", "cancel the row"),
-        ("Qty short", "2", "change the row's quantity"),
-        ("Spoiled", "2", "change the row's quantity"),
-        ("Qty accepted", "6", "change the row's quantity"),
-        ("Actual quantity", "6", "be the row's quantity"),
-    ] {
-        let file = format!(
-            "kind,item,quantity,counterparty,{name}\ntransfer,amoxicillin,9,3,\ntransfer,amoxicillin,8,3,{value}\n"
-        );
-        assert_refused(&file, 3, expected_cause);
-        let options = ImportOptions { column_overrides: vec![(name.to_owned(), None)], ..create_catalog_options() };
-        assert_eq!(format_entries(&file, &options)[1], "transfer amoxicillin 8 counterparty=3");
-    }
-    let options =
-        ImportOptions { column_overrides: vec![("charge".into(), Some(Column::Lot))], ..create_catalog_options() };
-    assert_eq!(
-        format_entries("kind,item,qty,Charge\nwrite_off,amoxicillin,8,X9\n", &options),
-        ["write_off amoxicillin 8 lot=X9"]
-    );
-    assert_refused("item,counted,Direction\nrice,5,OUT\n", 2, "be the row's kind");
-    assert_refused("kind,item,qty,Number of bags\nreceive,rice,25,40\n", 2, "change the row's quantity");
-    let file = "kind,item,qty,Number of bags,Qty ordered,Qty accepted,Qty short\nreceive,rice,1000,40,1200,1000,0\n";
-    assert_entries(file, &["receive rice 1000"]);
 }
 
 #[test]
@@ -232,8 +195,8 @@ fn an_issue_never_spends_the_ration_of_another_period() {
     );
     assert_refused(create_file("Date", "2027-03-03"), 2, "2027-03-03");
     assert_refused(create_file("Date", ""), 2, "date is blank");
-    assert_refused(create_file("Fecha", "31/01/2027"), 2, "earlier ration period");
-    assert_refused(format!("Tally of 8 January 2027\n{}", create_file("Note", "")), 3, "earlier ration period");
+    assert_asked(create_file("Fecha", "31/01/2027"), "column \"Fecha\", with \"31/01/2027\"");
+    assert_asked(format!("Tally of 8 January 2027\n{}", create_file("Note", "")), "may have the date");
 }
 
 #[test]
@@ -255,20 +218,4 @@ fn goods_on_a_waybill_from_another_depot_are_not_received_as_new_stock() {
     }
     assert_entries(create_file("rice", "WB-78"), &["receive rice 50"]);
     assert_entries(create_file("diesel", "WB-77"), &["receive diesel 50"]);
-}
-
-#[test]
-fn rows_must_be_on_their_dates_side_of_a_count() {
-    let (header, count) = ("kind,item,qty,date\n", "count,rice,90,2027-02-08\n");
-    let [earlier_row, later_row] = ["receive,rice,5,2027-02-07\n", "write_off,rice,7,2027-02-09\n"];
-    assert_refused([header, count, earlier_row].concat(), 3, "the count on line 2; sort the rows by date");
-    assert_refused([header, later_row, count].concat(), 2, "the count on line 3; sort the rows by date");
-    assert_entries(
-        [header, earlier_row, count, later_row].concat(),
-        &["receive rice 5", "count rice 90", "write_off rice 7"],
-    );
-    assert_entries(
-        [header, count, &earlier_row.replace("rice", "diesel")].concat(),
-        &["count rice 90", "receive diesel 5"],
-    );
 }

@@ -1,154 +1,23 @@
 //! Text that can be read in two ways is read as it says, or refused.
 
+use slotledger_ledger::WaybillView;
 use slotledger_records::import::{Column, DateOrder, GroupedCards, ImportOptions};
 
 use crate::{
-    assert_entries, assert_refused, create_catalog_options, format_entries, list_errors, parse_date, parse_entries,
+    assert_asked, assert_entries, assert_refused, create_catalog_options, format_entries, list_errors, parse_date,
+    parse_entries,
 };
-
-#[test]
-fn title_of_a_second_page_is_refused_unless_it_repeats_the_first() {
-    let build = |first: &str, second: &str| format!("{first}\nhousehold,rice\n1,10\n{second}\nhousehold,rice\n2,10\n");
-    for (first, second, column) in [
-        ("Date: 2027-01-05", "Date: 2027-02-09", "date"),
-        ("Date: 2027-01-05", "Tuesday 9 February 2027", "date"),
-        ("Depot: 0", "Depot: 2", "depot"),
-        ("Depot 0", "Depot 2", "depot"),
-        ("Lakeside", "Hilltop", "depot"),
-        ("Tally sheet: Lakeside", "Tally sheet: Hilltop", "depot"),
-    ] {
-        assert_refused(build(first, second), 4, &format!("another {column}"));
-    }
-    let title = "Date: 2027-01-05";
-    assert_eq!(parse_entries(build(title, title) + "Date: 2027-01-06\n", &create_catalog_options()).len(), 2);
-}
-
-#[test]
-fn title_that_names_another_depot_among_other_words_is_refused() {
-    let table = "item,counted\ndiesel,3\n";
-    for title in [
-        "Hilltop",
-        "Hilltop depot",
-        "Depot 2 - afternoon",
-        "Stock count Mill Road 10 February 2027",
-        "Tally sheet,Hilltop",
-        "Depot 2 goods issued",
-        "Depot 2: stock count",
-        "Stock count Depot 2 (main store)",
-        "Distribution at depot 2 by Amina",
-        "Depot #2 issues",
-        "Depot no. 2 kitchen",
-        "Lakeside/Depot 3",
-        "Lakeside - Depot 3 stock count",
-        "Lakeside\nDepot-3",
-        "Northern region/Depot 3/Issues",
-        "Stock count Depot 3 - February 2027",
-        "Depot 3 February 2027",
-        "Sunmere Relief Cooperative Depot 2",
-        "Sunmere Relief Hilltop depot",
-        "Stock_count_Hilltop",
-        "Fuel Depot 3 stocktake",
-        "Stock_Depot_3_2027",
-        "Stocktake/Depot-3/2027",
-    ] {
-        assert_refused(format!("{title}\n{table}"), title.lines().count() as u64, "but the node is depot 0");
-    }
-    for title in ["Hilltop depot", "Depot 2 - afternoon", "Tally sheet Mill Road"] {
-        assert_refused(
-            format!("Lakeside\nhousehold,rice\n1,10\n{title}\nhousehold,rice\n2,10\n"),
-            4,
-            "but the node is depot 0",
-        );
-    }
-    for title in [
-        "Stock count Lakeside",
-        "Lakeside depot 10 February 2027",
-        "Depot stock 2027",
-        "Goods received at depot 10:30",
-        "Goods received at depot: 2 trucks",
-        "Receipts at depot (3 pages)",
-        "Stock at depot 10/02/2027",
-        "Hilltop school",
-        "Deliveries from Hilltop",
-        "Supplier:,Mill Road",
-        "Lakeside depot\nMill Road",
-        "Lakeside/Depot 0",
-        "Lakeside depot 2 trucks",
-        "Lakeside depot 10-Feb-27",
-        "Lakeside depot 10 02 2027",
-        "Goods from the Hilltop depot",
-        "Supplier: Depot 3",
-        "Depot 0\nCopy for depot 3",
-        "Hilltop-View school",
-        "GRN/DEPOT/003",
-        "Delivery note DEPOT-3/2027",
-        "Depot 0 (Sub-depot 2)",
-        "Shell fuel depot 2",
-        "Main depot 3  February 2027",
-    ] {
-        assert_entries(format!("{title}\n{table}"), &["count diesel 3"]);
-    }
-    assert_entries("Hilltop\nkind,item,qty,to\ntransfer,rice,5,2\n", &["transfer rice 5 counterparty=2"]);
-    assert_entries("Hilltop\ndepot,item,counted\n0,diesel,3\n", &["count diesel 3"]);
-}
-
-#[test]
-fn short_date_of_an_earlier_ration_period_is_refused() {
-    let with_title = |title: &str| format!("{title}\nkind,household,item,qty\nissue,17,rice,5\n");
-    let with_cell = |cell: &str| format!("kind,household,item,qty,Remark\nissue,17,rice,5,{cell}\n");
-    let titles = [
-        "Issues of 29/01/27",
-        "Tally of Friday 29 January",
-        "Sheet of Jan 29",
-        "29 January 10:00",
-        "29 January: 85 households",
-        "Distribution January 2027",
-    ];
-    for file in titles.map(with_title).into_iter().chain(["29-Jan-27", "25-Jan", "29/01/27 14:05"].map(with_cell)) {
-        assert_refused(&file, file.lines().count() as u64, "which is in an earlier ration period");
-    }
-    let titles = [
-        "Issues of 10/02/27",
-        "Next distribution: 15 March",
-        "Distribution January 2027 - February 2027",
-        "Form of January 2027",
-        "Form of 12 Jan 24",
-        "10 February 12:30",
-    ];
-    for file in titles
-        .map(with_title)
-        .into_iter()
-        .chain(["9-Feb", "07 12 26 45 33", "Nov-28", "12 January 1980", "12-Jan-25", "12.1"].map(with_cell))
-    {
-        assert_entries(file, &["issue rice 5 household=17"]);
-    }
-    let mut options = crate::create_catalog_options();
-    options.depot.as_mut().unwrap().date = crate::parse_date("2027-02-26");
-    assert_eq!(parse_entries(with_title("Issues of 26/02/27"), &options).len(), 1);
-    options.depot.as_mut().unwrap().ration_periods.get_mut("rice").unwrap().start = crate::parse_date("2027-02-10");
-    // Either number may be the day.
-    for title in ["Team 2 February 18 morning", "Distribution 2 February, 26 households"] {
-        let errors = list_errors(with_title(title), &options);
-        assert!(errors.iter().any(|error| error.contains("ration period")), "{title}: {errors:?}");
-    }
-}
 
 #[test]
 fn loads_of_two_ambiguous_dates_are_not_one_waybill() {
     let file =
         "date,waybill,kind,to,item,qty\n05/02/2027,TRK-1,transfer,1,diesel,500\nDATE,TRK-1,transfer,1,diesel,700\n";
-    assert_refused(file.replace("DATE", "09/02/2027"), 3, "is already used on line 2");
-    for date in ["05/02/2027", "5.2.2027", ""] {
-        assert_eq!(parse_entries(file.replace("DATE", date), &crate::create_catalog_options()).len(), 1);
+    assert_refused(file.replace("DATE", "09/02/2027"), 2, "--date-order");
+    let options = ImportOptions { date_order: Some(DateOrder::DayFirst), ..create_catalog_options() };
+    assert!(list_errors(file.replace("DATE", "09/02/2027"), &options)[0].contains("is already used on line 2"));
+    for date in ["05/02/2027", "5.2.2027"] {
+        assert_eq!(parse_entries(file.replace("DATE", date), &options).len(), 1);
     }
-}
-
-#[test]
-fn title_counts_wherever_it_stands() {
-    assert_refused("item,counted\nrice,900\nFuel (in drums),\ndiesel,3\n", 4, "a title names the unit drums");
-    assert_refused("item,counted\ndiesel,3\nAll quantities in drums,\n", 2, "a title names the unit drums");
-    assert_refused("Depot 2\nitem,counted\ndiesel,3\n", 1, "the node is depot 0");
-    assert_entries("item,counted\nFuel,\ndiesel,3\n", &["count diesel 3"]);
 }
 
 #[test]
@@ -160,9 +29,9 @@ fn expiry_date_of_a_blank_count_is_no_title() {
 #[test]
 fn unit_in_a_header_is_never_dropped() {
     let options = create_catalog_options();
-    assert_ne!(list_errors("household,oil,\"Rice\n25 kg bags\"\n120,1 l,2\n", &options), [""; 0]);
+    assert_asked("household,oil,\"Rice\n25 kg bags\"\n120,1 l,2\n", "column \"Rice");
     assert_ne!(list_errors("kind,item,\"Quantity\n200 l drums\"\nreceive,diesel,2\n", &options), [""; 0]);
-    assert_refused("household,rice,\n,kg,bags\n120,5,2\n", 1, "seems to hold quantities");
+    assert_asked("household,rice,\n,kg,bags\n120,5,2\n", "column 3 (unnamed), with \"2\"");
     for (name, item, expected) in
         [("Kg", "beans", "receive beans 12000"), ("Bags received", "rice", "receive rice 300")]
     {
@@ -170,26 +39,6 @@ fn unit_in_a_header_is_never_dropped() {
             ImportOptions { column_overrides: vec![(name.into(), Some(Column::Quantity))], ..options.clone() };
         assert_eq!(format_entries(format!("kind,item,{name}\nreceive,{item},12\n"), &options), [expected]);
     }
-}
-
-#[test]
-fn unit_or_lot_in_a_title_is_never_dropped() {
-    let build = |title: &str| format!("{title}\nkind,item,quantity\nreceive,rice,40\n");
-    for title in [
-        "All quantities in 25 kg bags",
-        "in metric tonnes",
-        "Unit: 25 kg bag",
-        "Number of sacks",
-        "Quantities are tonnes",
-        "Quantities in thousands",
-    ] {
-        assert_refused(build(title), 3, "a title names the unit");
-    }
-    for title in ["Receipts (kg)", "Store at Mt Elgon by T. Okoro", "Private Bag 12"] {
-        assert_entries(build(title), &["receive rice 40"]);
-    }
-    assert_refused("Lot: AMX2\nhousehold,amoxicillin\n17,10\n", 1, "lot \"AMX2\" is not read");
-    assert_entries("Batch: 7\nhousehold,rice\n17,10\n", &["issue rice 10 household=17"]);
 }
 
 #[test]
@@ -201,7 +50,7 @@ fn hashtag_counts_with_all_its_attributes() {
     for (hashtag, value) in [("#x_pack_size", "50"), ("#x_void", "yes")] {
         let file =
             format!("Sorte,Produit,Nombre,Autre\n#x_kind,#item+code,#x_quantity,{hashtag}\nreceive,rice,6,{value}\n");
-        assert_refused(file, 3, "column \"Autre\" is not read");
+        assert_asked(file, "column \"Autre\"");
     }
 }
 
@@ -248,7 +97,7 @@ fn goods_that_were_only_shipped_have_not_arrived() {
 }
 
 #[test]
-fn timestamp_with_an_offset_has_its_date_in_utc() {
+fn timestamp_with_an_offset_has_the_date_of_the_valley() {
     for (timestamp, expected_date) in [
         ("2027-02-05T18:30:00.000-06:00", "2027-02-06"),
         ("2027-02-05T01:30+03:00", "2027-02-04"),
@@ -259,6 +108,12 @@ fn timestamp_with_an_offset_has_its_date_in_utc() {
     ] {
         let entries = parse_entries(format!("date,household,rice\n{timestamp},17,5\n"), &create_catalog_options());
         assert_eq!(entries[0].request.issued_on, Some(parse_date(expected_date)), "{timestamp}");
+    }
+    let mut options = create_catalog_options();
+    options.catalog.as_mut().unwrap().utc_offset = "+08:00".parse().unwrap();
+    for timestamp in ["2027-02-05T23:30:00Z", "2027-02-06T01:30+08:00", "2027-02-06 23:30"] {
+        let entries = parse_entries(format!("date,household,rice\n{timestamp},17,5\n"), &options);
+        assert_eq!(entries[0].date, Some(parse_date("2027-02-06")), "{timestamp}");
     }
 }
 
@@ -282,7 +137,7 @@ fn unquoted_comma_is_noticed_before_a_blank_cell() {
 #[test]
 fn misspelt_item_is_noticed_whatever_its_first_cell() {
     for first_cell in ["-", "none"] {
-        assert_refused(format!("household,rice,Kerosine\n1,5,{first_cell}\n2,5,10\n"), 1, "seems to hold quantities");
+        assert_asked(format!("household,rice,Kerosine\n1,5,{first_cell}\n2,5,10\n"), "column \"Kerosine\"");
     }
 }
 
@@ -404,24 +259,6 @@ fn a_blank_unit_under_a_pack_is_refused() {
 }
 
 #[test]
-fn a_remark_that_denies_the_event_is_refused() {
-    let build = |remark| format!("kind,item,qty,remarks\nreceive,rice,4,{remark}\n");
-    for remark in [
-        "not delivered",
-        "Not received - truck broke down",
-        "NOT YET issued",
-        "Not delivered due to rain",
-        "not-delivered",
-        "Not received in full",
-    ] {
-        assert_refused(build(remark), 2, "may cancel the row");
-    }
-    for remark in ["invoice not received", "not damaged", "delivered late"] {
-        assert_entries(build(remark), &["receive rice 4"]);
-    }
-}
-
-#[test]
 fn a_return_is_not_dropped_for_the_word_total() {
     let expected = ["return counterparty=3 waybill=12"];
     assert_entries("kind,waybill,remarks\nreturn,3-12,total load wet\n", &expected);
@@ -449,25 +286,14 @@ fn a_sum_of_bins_or_a_second_stack_does_not_set_the_stock() {
     assert_refused(stacks, 3, "line 2 counts the same goods");
     assert_entries(stacks.replace(" received", ""), &["count diesel 120", "count diesel 80"]);
     assert_refused(format!("{stacks}write_off,rice,13,2027-02-06\n"), 3, "line 2 counts the same goods");
-    let journal = stacks.replace("02\n", "02\nreceive,rice,5,2027-02-03\n");
-    assert_entries(journal, &["count diesel 120", "receive rice 5", "count diesel 80"]);
-    let journal = stacks.replace("02\n", "02\nreceive,diesel,5,2027-02-03\n");
-    assert_entries(journal, &["count diesel 120", "receive diesel 5", "count diesel 80"]);
-}
-
-#[test]
-fn a_lot_in_any_title_is_refused() {
-    let table = "household,amoxicillin\n17,10\n";
-    for title in
-        ["Lot AMX2", "Batch no. AX-7", "Amoxicillin lot: 240117", "Item: amoxicillin  Lot: AX-7", "Amoxicillin (AMX2)"]
-    {
-        assert_refused(format!("{title}\n{table}"), 1, "is not read; put it in a column lot");
+    for item in ["rice", "diesel"] {
+        let journal = stacks.replace("02\n", &format!("02\nreceive,{item},5,2027-02-03\n"));
+        assert_refused(&journal, 4, "line 2 counts the same goods");
+        assert_entries(
+            journal.replace(" received", ""),
+            &["count diesel 120", &format!("receive {item} 5"), "count diesel 80"],
+        );
     }
-    assert_refused(format!("{table}Lot AMX2\n18,10\n"), 3, "is not read; put it in a column lot");
-    for title in ["Distribution batch 3", "Clinic at Lot 12 Market Road", "Lot:", "Form B2 for each lot and item"] {
-        assert_entries(format!("{title}\n{table}"), &["issue amoxicillin 10 household=17"]);
-    }
-    assert_entries("Lot AMX2\nhousehold,rice (kg)\n17,10\n", &["issue rice 10 household=17"]);
 }
 
 #[test]
@@ -532,17 +358,6 @@ fn totals_by_supplier_are_refused_although_a_row_follows_them() {
         |file: String| list_errors(file, &create_catalog_options()).iter().any(|error| error.contains("total"));
     assert!(is_refused(totals.clone()) && !is_refused(rows.to_owned()));
     assert!(is_refused(format!("{totals}WFP,receive,diesel,40\n")));
-}
-
-#[test]
-fn a_remark_that_denies_an_arrival_is_refused() {
-    let is_refused = |remark: &str| {
-        let errors =
-            list_errors(format!("kind,item,qty,remarks\nreceive,rice,4,{remark}\n"), &create_catalog_options());
-        errors.iter().any(|error| error.contains("may cancel the row"))
-    };
-    assert!(is_refused("Never delivered"));
-    assert!(is_refused("Never arrived at all"));
 }
 
 #[test]
@@ -616,138 +431,21 @@ fn a_total_without_a_figure_may_end_a_delivery_note() {
 }
 
 #[test]
-fn a_negation_or_a_failure_in_a_remark_is_refused_unless_it_concerns_something_else() {
-    let build = |kind, name, remark| format!("kind,item,qty,{name}\n{kind},rice,4,\"{remark}\"\n");
-    for remark in [
-        "truck didn't turn up",
-        "No delivery",
-        "nothing was unloaded",
-        "Undelivered",
-        "Food not received",
-        "No food was received",
-        "Food refused",
-        "supplier failed to deliver",
-        "not supplied",
-        "rice stolen on the road",
-        "family absent",
-        "rice returned to supplier",
-        "not transferred",
-        "transfer failed",
-        "not picked up",
-        "could not issue",
-        "No one came",
-        "Invoiced not delivered",
-        "Rejected/expired",
-        "Returned damaged",
-        "1st truck rejected",
-        "2nd load still in transit",
-        "sent to Hilltop by mistake",
-        "see invoice, not here",
-        "no invoice so not taken",
-        "Has not yet been brought due to damage",
-        "Rejected at the gate",
-        "expected 15 February",
-        "2 trucks never came",
-        "pas livré",
-    ] {
-        assert_refused(build("receive", "Remarks", remark), 2, "may cancel the row");
-    }
-    assert_refused(build("receive", "Driver", "did not arrive"), 2, "may cancel the row");
-    assert_refused(build("count", "Notes", "shelf was not counted"), 2, "may cancel the row");
-    assert_refused("household,rice,comment\n17,5,did not attend\n", 2, "may cancel the row");
-    for remark in [
-        "None",
-        "No issues",
-        "no visible damage",
-        "nothing to report",
-        "truck no. 5",
-        "truck no KBX 123",
-        "invoice has not yet been received",
-        "awaiting invoice",
-        "as expected",
-        "none missing",
-        "2 bags missing",
-        "empty pallets returned",
-        "non-food items received",
-        "No water damage",
-        "No torn bags on arrival",
-        "No bags rejected",
-        "no complaints received",
-        "no delivery note",
-        "Do not stack",
-        "No issue",
-        "rice in transit to depot 1",
-        "transfer pending confirmation",
-        "family returned from Juba",
-        "family lost ration card",
-        "family absent; collected by neighbour",
-        "supplier error on invoice",
-        "one bag wet but not an issue",
-        "no shortage all received",
-        "no loss when unloaded",
-        "no phone collected by son",
-        "Waybill pending",
-        "Empty drums returned",
-        "Balance expected next week",
-        "Still in good condition",
-        "one bag damaged in transit",
-        "Collected by wife (husband absent)",
-        "Cannot sign, thumbprint",
-        "Pas de dommage",
-    ] {
-        assert_entries(build("receive", "Remarks", remark), &["receive rice 4"]);
-    }
-    assert_entries(build("receive", "Road", "not paved"), &["receive rice 4"]);
-    assert_entries(build("write_off", "Remarks", "lost, not fit for use"), &["write_off rice 4"]);
-    assert_entries(build("count", "Remarks", "one bag not found"), &["count rice 4"]);
-}
-
-#[test]
-fn counts_with_dates_of_arrival_are_successive_only_around_a_receipt_or_by_option() {
+fn counts_with_dates_of_arrival_are_successive_only_by_option() {
     let build =
         |row| format!("kind,item,qty,Date received\ncount,diesel,120,2027-02-02\n{row}count,diesel,80,2027-02-06\n");
     assert_refused(build("receive,rice,5,2027-02-09\n"), 4, "pass --column NAME=date");
     assert_refused(build("").replacen('\n', "\nreceive,rice,5,2027-02-03\n", 1), 4, "pass --column NAME=date");
-    assert_entries(build("receive,rice,5,\n"), &["count diesel 120", "receive rice 5", "count diesel 80"]);
     let column_overrides = vec![("Date received".into(), Some(Column::Date))];
     let options = ImportOptions { column_overrides, ..create_catalog_options() };
     assert_eq!(format_entries(build(""), &options), ["count diesel 120", "count diesel 80"]);
 }
 
 #[test]
-fn a_remark_that_the_item_is_missing_or_will_be_collected_is_refused() {
-    for remark in
-        ["rice missing", "rice lost in transit", "rice expected tomorrow", "absent; to be collected by Friday"]
-    {
-        let file = format!("kind,item,qty,remarks\nreceive,rice,4,{remark}\n");
-        assert!(!list_errors(file, &create_catalog_options()).is_empty(), "{remark}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug: harmless_remark_after_item")]
-fn a_harmless_remark_that_starts_with_the_item_is_accepted() {
-    let errors =
-        list_errors("kind,item,qty,remarks\nreceive,rice,4,rice awaiting inspection\n", &create_catalog_options());
-    assert!(errors.is_empty(), "known bug: harmless_remark_after_item");
-}
-
-#[test]
-#[should_panic(expected = "known bug: denial_without_negation")]
-fn a_remark_that_denies_a_row_without_a_negation_is_refused() {
-    let is_refused = |remark| {
-        !list_errors(format!("kind,item,qty,remarks\nreceive,rice,4,{remark}\n"), &create_catalog_options()).is_empty()
-    };
-    assert!(is_refused("truck never left the port") && !is_refused("truck left at noon"));
-    assert!(is_refused("truck is at the port"), "known bug: denial_without_negation");
-}
-
-#[test]
-#[should_panic(expected = "known bug: stacks_around_a_receipt")]
 fn two_stacks_are_not_successive_counts_although_a_receipt_lies_between_them() {
     let rows = "count,diesel,120,2027-02-02\nreceive,rice,5,2027-02-03\ncount,diesel,80,2027-02-06\n";
     let errors = list_errors(format!("kind,item,qty,Date received\n{rows}"), &create_catalog_options());
-    assert!(!errors.is_empty(), "known bug: stacks_around_a_receipt");
+    assert!(errors.concat().contains("line 4: line 2 counts the same goods"), "{errors:?}");
 }
 
 #[test]
@@ -763,4 +461,36 @@ fn a_lot_that_equals_a_held_one_as_a_number_is_refused() {
     for lot in ["0241107", "2411070", "241108", "77", "077", "0AMX1"] {
         assert_eq!(list_lot_errors(lot), [""; 0], "{lot}");
     }
+}
+
+#[test]
+fn a_count_needs_every_bin_that_its_file_names() {
+    for rows in [
+        "10,count,diesel,120,A,done\n10,write_off,diesel,4,,done\n10,count,diesel,79,B,done",
+        "09,count,diesel,120,A,done\n09,count,diesel,79,B,done\n10,count,diesel,100,A,done",
+        "10,write_off,rice,4,,done\n10,count,diesel,79,B,on hold\n10,count,diesel,120,A,done",
+    ] {
+        let rows: String = rows.lines().map(|row| format!("2027-02-{row}\n")).collect();
+        assert_refused(format!("date,kind,item,qty,bin,status\n{rows}"), 4, "no valid figure for the bin on line");
+    }
+    let file = "item,counted,bin,status\ndiesel,7,A,cancelled\ndiesel,8,A,done\ndiesel,1,B,done\n";
+    assert_entries(file, &["count diesel 9"]);
+}
+
+#[test]
+fn a_basket_is_late_if_any_of_its_items_is() {
+    let file = "id,date,kind,item,qty,card\nB,2027-01-20,basket,paracetamol,2,17\nB,2027-01-20,basket,rice,5,17\n";
+    let lines = "[{item:paracetamol,quantity:2},{item:rice,quantity:5}]";
+    assert_entries(file, &[&format!("late_issue household=17 issued_on=2027-01-20 lines={lines}")]);
+}
+
+#[test]
+fn a_waybill_number_needs_its_sender_if_it_is_ambiguous() {
+    assert_refused("kind,item,qty,from,waybill\nreceive,rice,4,3,12\n", 2, "sent on waybill 3-12");
+    let mut options = create_catalog_options();
+    let waybills = &mut options.depot.as_mut().unwrap().waybills;
+    waybills.push(WaybillView { sender: 0, receiver: 1, reference: None, ..waybills[1].clone() });
+    assert!(list_errors("kind,waybill\nreturn,40\n", &options)[0].contains("it may be waybill 2-40 or 0-40"));
+    let expected = ["return waybill=40", "return counterparty=2 waybill=40"];
+    assert_eq!(format_entries("kind,waybill\nreturn,0-40\nreturn,2-40\n", &options), expected);
 }

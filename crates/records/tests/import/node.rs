@@ -1,156 +1,340 @@
-//! A model of a node that receives imports.
+//! Depot 0 of a real ledger, with what its node and an importing host remember.
 
-use std::collections::HashMap;
+use std::{convert::Infallible, sync::LazyLock};
 
-use slotledger_ledger::{Date, EntryRequest};
+use clap::Parser;
+use serde_json::Value;
+use slotledger_crypto::SecretKey;
+use slotledger_ledger::{
+    Batch, Block, Catalog, Date, EncodedEntry, Entry, EntryKind, EntryRequest, Genesis, GenesisParameters, Ledger,
+    PastEntry, PrepareError, ProvenKey, Question,
+};
 use slotledger_records::import::{
-    Action, DepotState, ImportNote, ImportOptions, MatchingRows, PlanOptions, RowSource, Submission, SubmissionState,
-    parse_file, plan_import,
+    Answers, Content, DepotState, ImportNote, ImportOptions, Messages, Plan, PlanInput, Prediction, RowSource,
+    Submission, SubmissionState, check_unread_parts, parse_file, plan_import, prepare_series,
 };
 
-use crate::{create_catalog_options, format_request, parse_date, parse_entries};
+use crate::{format_request, parse_date};
 
-pub const DEFAULT: PlanOptions =
-    PlanOptions { matching_rows: None, changed_rows: None, ignore_later_counts: false, retry_rejected: false };
-pub const SKIP: PlanOptions = PlanOptions { matching_rows: Some(MatchingRows::Skip), ..DEFAULT };
-pub const BOOK: PlanOptions = PlanOptions { matching_rows: Some(MatchingRows::Book), ..DEFAULT };
-pub const RETRY: PlanOptions = PlanOptions { retry_rejected: true, ..DEFAULT };
+/// The ledger on 2027-02-10. The ration period of rice began on 2027-02-01.
+static FIRST_STATE: LazyLock<State> = LazyLock::new(|| {
+    let keys = Vec::from_iter((0..5).map(|seed| ProvenKey::new(&SecretKey::from_seed(&[seed; 32]))));
+    let parameters = GenesisParameters {
+        catalog: Catalog::create_sample(),
+        start_date: parse_date(START_DATE),
+        ..GenesisParameters::from_proven_keys(&keys[..4], &keys[4..], 1)
+    };
+    let mut state = State { ledger: Ledger::new(&Genesis::from_parameters(parameters).unwrap()), history: Vec::new() };
+    state.report_date(parse_date("2027-02-10"));
+    state
+});
+const START_DATE: &str = "2027-01-02";
 
-/// Accepts each id once, as a node does. Each import takes an hour.
+#[derive(Clone)]
+struct State {
+    ledger: Ledger,
+    history: Vec<PastEntry>,
+}
+
+impl State {
+    /// The other depots report the date, so that it takes none of depot 0's sequence numbers.
+    fn report_date(&mut self, date: Date) {
+        let batches = (1..4).map(|depot| Batch { depot, entries: vec![Entry::Calendar { date }.encode().unwrap()] });
+        let execution = self.ledger.execute(&Block { height: self.ledger.height() + 1, batches: batches.collect() });
+        self.ledger.apply(execution.unwrap());
+        assert_eq!(self.ledger.date(), date);
+    }
+
+    fn execute_entry(&mut self, depot: u16, entry: EncodedEntry) -> Prediction {
+        let block =
+            Block { height: self.ledger.height() + 1, batches: vec![Batch { depot, entries: vec![entry.clone()] }] };
+        let execution = self.ledger.execute(&block).unwrap();
+        let reason = execution.outcomes[0].rejection().map(|rejection| rejection.describe(self.ledger.catalog()));
+        let (sequence, date, movements) = (execution.sequences[0], execution.date(), execution.movements.clone());
+        self.history.extend((depot == 0).then_some(PastEntry {
+            sequence,
+            date,
+            acceptance: None,
+            entry: Some(entry),
+            movements,
+        }));
+        self.ledger.apply(execution);
+        reason.map_or(Prediction::Applied, Prediction::Rejected)
+    }
+
+    fn submit_request(&mut self, request: &EntryRequest) -> Prediction {
+        match self.ledger.prepare_entry(0, &[], request, &self.history[..]) {
+            Ok(entry) => self.execute_entry(0, entry),
+            Err(PrepareError::Question(question)) => Prediction::Question(question),
+            Err(PrepareError::Refused(rejection)) => Prediction::Refused(rejection.describe(self.ledger.catalog())),
+            Err(error) => Prediction::Refused(error.to_string()),
+        }
+    }
+}
+
+/// Why an import has booked nothing.
+#[derive(Debug)]
+pub enum Stop {
+    Question(Question),
+    Errors(Vec<String>),
+}
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    answers: Answers,
+    #[arg(long)]
+    ignore_other_columns: bool,
+    #[arg(long)]
+    ignore_text: bool,
+    #[arg(long)]
+    ignore_column: Option<String>,
+    #[arg(long)]
+    id_prefix: Option<String>,
+    #[arg(long)]
+    date: Option<Date>,
+    #[arg(long)]
+    late: bool,
+}
+
+#[derive(Clone)]
 pub struct Node {
-    pub options: ImportOptions,
+    state: State,
+    /// The name of the next file.
+    pub name: String,
+    /// In the order of their sequence numbers.
     pub submissions: Vec<Submission>,
-    /// By sequence number, the date of the row that was submitted.
-    pub row_dates: HashMap<u64, Option<Date>>,
-    /// The last submission as it was sent.
-    pub last_request: Option<EntryRequest>,
-    /// The notes of the importing host, or `None` if each import runs on another.
-    pub notes: Option<Vec<ImportNote>>,
-    /// The notes of all hosts, as the node stores them.
     pub node_notes: Vec<String>,
+    pub host_notes: Vec<ImportNote>,
+    /// The time of day of the next entry.
+    pub minutes: u16,
+    pub gap_end_date: Option<Date>,
+    /// The size of a bag of rice, if officers have changed it.
+    pub bag_size: Option<u64>,
+    /// The next import stops after this many submissions.
+    pub step_limit: Option<usize>,
 }
 
 impl Node {
     pub fn new() -> Self {
-        let options = ImportOptions { file_stem: "receipts".to_owned(), ..create_catalog_options() };
         Self {
-            options,
+            state: FIRST_STATE.clone(),
+            name: "receipts".to_owned(),
             submissions: Vec::new(),
-            row_dates: HashMap::new(),
-            last_request: None,
-            notes: None,
             node_notes: Vec::new(),
+            host_notes: Vec::new(),
+            minutes: 12 * 60,
+            gap_end_date: None,
+            bag_size: None,
+            step_limit: None,
         }
     }
 
+    #[track_caller]
     pub fn with_file(file: &str) -> Self {
         let mut node = Self::new();
-        assert!(!node.import_file(file, PlanOptions::default()).unwrap().is_empty());
+        assert!(!node.import_file(file, "--has-unbooked-documents false").unwrap().steps.is_empty());
         node
     }
 
-    /// Returns a node at which the rows of `file` were scanned, typed, or imported by an earlier release.
-    pub fn without_sources(file: &str) -> Self {
-        let mut node = Self::with_file(file);
-        node.submissions.iter_mut().for_each(|it| it.source = RowSource::parse(&it.id, None));
-        node
+    pub fn rename_file(mut self, name: &str) -> Self {
+        self.name = name.to_owned();
+        self
     }
 
-    pub fn set_date(&mut self, date: &str) {
-        self.options.depot.as_mut().unwrap().date = parse_date(date);
+    pub fn get_date(&self) -> Date {
+        self.state.ledger.date()
     }
 
-    pub fn advance_clock(&mut self, hour_count: u64) {
-        self.options.depot.as_mut().unwrap().unix_ms += hour_count * 3_600_000;
+    pub fn set_date(&mut self, date: impl ToString) {
+        self.state.report_date(parse_date(&date.to_string()));
     }
 
-    pub fn lose_ids(&mut self) {
-        self.submissions.iter_mut().for_each(|it| (it.id, it.source) = (String::new(), None));
+    /// Returns the stock of `item` less its opening stock.
+    pub fn get_change(&self, item: &str) -> i64 {
+        let index = self.state.ledger.catalog().find_item(item).unwrap();
+        self.state.ledger.get_stock(0, index) as i64 - FIRST_STATE.ledger.get_stock(0, index) as i64
+    }
+
+    pub fn lose_disk(&mut self) {
+        self.submissions
+            .iter_mut()
+            .for_each(|it| (it.id, it.source, it.submitted_minutes) = (String::new(), None, None));
         self.node_notes.clear();
     }
 
-    /// Makes the first submission a committed count that changed the stock by `difference`.
-    pub fn set_count_difference(&mut self, difference: i64) {
-        let count = &mut self.submissions[0];
-        count.movements = Some(vec![(count.request.item.clone().unwrap(), None, difference)]);
+    /// Submits `request` as the console does, and returns its sequence number.
+    #[track_caller]
+    pub fn type_entry(&mut self, request: Value) -> u64 {
+        self.type_entry_with_id(&format!("console-{:032x}", self.submissions.len()), None, request)
     }
 
-    /// Returns the entries that the import books, or its first error.
-    pub fn import_file(&mut self, file: &str, plan_options: PlanOptions) -> Result<Vec<String>, String> {
-        self.run_import(file, plan_options).map_err(|mut errors| errors.swap_remove(0))
+    #[track_caller]
+    pub fn type_entry_with_id(&mut self, id: &str, source: Option<&str>, request: Value) -> u64 {
+        let outcome = self.submit_entry(id, source, &serde_json::from_value(request).unwrap());
+        assert_eq!(outcome, Prediction::Applied);
+        self.submissions.len() as u64 - 1
     }
 
-    /// Returns the entries that the import books, or its errors.
-    pub fn run_import(&mut self, file: &str, plan_options: PlanOptions) -> Result<Vec<String>, Vec<String>> {
-        let (entries, earlier_count) = (parse_entries(file, &self.options), self.submissions.len());
-        let identity = parse_file(file.as_bytes(), &self.options).unwrap().identity;
-        let rebooked_file = Some(&identity).filter(|_| plan_options.matching_rows == BOOK.matching_rows);
-        let mut earlier_notes = self.notes.clone().unwrap_or_default();
-        let has_note = earlier_notes.iter().any(|note| note.is_of_file(&identity));
-        earlier_notes.extend(self.node_notes.iter().map(|text| serde_json::from_str(text).unwrap()));
-        let earlier_submissions = ImportNote::apply_all(earlier_notes, self.submissions.clone(), rebooked_file);
-        let plan = plan_import(&entries, &identity, &earlier_submissions, &self.options, plan_options);
-        if !plan.messages.errors.is_empty() {
-            return Err(plan.messages.errors.iter().map(ToString::to_string).collect());
+    /// Reverses an entry that was booked by mistake.
+    #[track_caller]
+    pub fn reverse_entry(&mut self, sequence: u64) {
+        let mut request = EntryRequest { target_sequence: Some(sequence), ..EntryRequest::new(EntryKind::Reverse) };
+        request.is_counted =
+            matches!(self.state.clone().submit_request(&request), Prediction::Question(_)).then_some(true);
+        self.type_entry(serde_json::json!(request));
+    }
+
+    /// Sends `request`, a transfer, from depot 1.
+    pub fn send_load(&mut self, request: Value) {
+        let entry = self.state.ledger.resolve_request(&serde_json::from_value(request).unwrap()).unwrap();
+        assert_eq!(self.state.execute_entry(1, entry), Prediction::Applied);
+    }
+
+    #[track_caller]
+    pub fn submit_entry(&mut self, id: &str, source: Option<&str>, request: &EntryRequest) -> Prediction {
+        assert!(self.submissions.iter().all(|submission| submission.id != id), "the node already has {id}");
+        assert!(source.is_none_or(|text| text.len() <= 1024), "a node refuses the source {source:?}");
+        let outcome = self.state.submit_request(request);
+        let state = match outcome {
+            Prediction::Applied => SubmissionState::Accepted,
+            Prediction::Rejected(_) => SubmissionState::Rejected,
+            _ => panic!("the node does not accept {request:?}: {outcome:?}"),
+        };
+        if let Some(target) = request.target_sequence.filter(|_| state == SubmissionState::Accepted) {
+            self.submissions[target as usize].state = SubmissionState::Reversed;
         }
-        let DepotState { date, unix_ms, .. } = *self.options.depot.as_ref().unwrap();
-        for text in plan.format_node_notes() {
+        let PastEntry { sequence, date, entry, .. } = self.state.history.last().unwrap();
+        self.submissions.push(Submission {
+            id: id.to_owned(),
+            request: self.state.ledger.describe_entry(entry.as_ref().unwrap()),
+            source: RowSource::parse(id, source),
+            state,
+            date: *date,
+            submitted_on: *date,
+            sequence: Some(*sequence),
+            submitted_minutes: Some(self.minutes),
+        });
+        outcome
+    }
+
+    pub fn create_options(&self) -> ImportOptions {
+        let (ledger, mut catalog) = (&self.state.ledger, self.state.ledger.catalog().clone());
+        catalog.items[0].packs.extend(self.bag_size.map(|size| ("bag".to_owned(), size)));
+        let get_period = |item: &slotledger_ledger::Item| {
+            Some((item.code.clone(), item.get_period(parse_date(START_DATE), ledger.date())?))
+        };
+        let settlements =
+            self.submissions.iter().filter_map(|it| Some((it.request.counterparty.zip(it.request.waybill)?, it.date)));
+        let depot = DepotState {
+            date: ledger.date(),
+            ration_periods: catalog.items.iter().filter_map(get_period).collect(),
+            waybills: ledger.iter_waybills(Some(0)).collect(),
+            settlement_dates: settlements.collect(),
+            gap_end_date: self.gap_end_date,
+            ..DepotState::default()
+        };
+        ImportOptions {
+            catalog: Some(catalog),
+            depot: Some(depot),
+            source: self.name.clone(),
+            ..ImportOptions::default()
+        }
+    }
+
+    /// Imports `file` with the command-line `options`.
+    #[track_caller]
+    pub fn import_file(&mut self, file: &str, options: &str) -> Result<Plan, Stop> {
+        let arguments = Arguments::parse_from(["import"].into_iter().chain(options.split_whitespace()));
+        let Arguments { ignore_other_columns, ignore_text, .. } = arguments;
+        let answers = &Answers { ignore_other_columns, ignore_text, ..arguments.answers };
+        let options = ImportOptions {
+            source: answers.source.clone().unwrap_or(self.name.clone()),
+            column_overrides: arguments.ignore_column.into_iter().map(|name| (name, None)).collect(),
+            id_prefix: arguments.id_prefix,
+            date: arguments.date,
+            is_late: arguments.late,
+            ..self.create_options()
+        };
+        let check = |question: Option<Question>, messages: &Messages| match question {
+            Some(question) => Err(Stop::Question(question)),
+            None if messages.errors.is_empty() => Ok(()),
+            None => Err(Stop::Errors(messages.errors.iter().map(ToString::to_string).collect())),
+        };
+        let parsed = parse_file(file.as_bytes(), &options).unwrap();
+        check(None, &parsed.messages)?;
+        let Content::Entries(entries) = &parsed.content else { panic!("expected entries, not a register") };
+        let mut notes = self.host_notes.clone();
+        notes.extend(self.node_notes.iter().map(|text| serde_json::from_str::<ImportNote>(text).unwrap()));
+        self.store_note(&check_unread_parts(&parsed.unread_parts, &notes, answers).map_err(Stop::Question)?);
+
+        let (submissions, catalog, depot) =
+            (&self.submissions.clone(), options.catalog.as_ref().unwrap(), options.depot.as_ref().unwrap());
+        let input = PlanInput {
+            entries,
+            file: &parsed.identity,
+            source: &options.source,
+            submissions,
+            notes: &notes,
+            catalog,
+            depot,
+            answers,
+        };
+        let plan = plan_import(input);
+        check(plan.question.clone(), &plan.messages)?;
+        let Ok(series) = prepare_series(input, &plan, |requests| {
+            let mut state = self.state.clone();
+            Ok::<_, Infallible>(requests.iter().map(|request| state.submit_request(request)).collect())
+        });
+        check(series.question, &series.messages)?;
+
+        self.store_note(&plan.note);
+        let (mut sequences, step_limit) = (Vec::new(), self.step_limit.take());
+        for (step, stated) in plan.steps.iter().zip(&series.requests).take(step_limit.unwrap_or(usize::MAX)) {
+            let Ok(request) = stated
+                .complete(|id| Ok::<_, Infallible>(self.submissions.iter().find(|it| it.id == id).unwrap().sequence));
+            let outcome = self.submit_entry(&step.id, Some(&step.source.format_json()), &request);
+            sequences.push(self.submissions.last().unwrap().sequence.filter(|_| outcome == Prediction::Applied));
+        }
+        let host_note = step_limit.is_none().then(|| plan.create_host_note(submissions, &sequences, &self.host_notes));
+        self.host_notes.extend(host_note.flatten());
+        Ok(plan)
+    }
+
+    fn store_note(&mut self, note: &ImportNote) {
+        for text in note.format_parts() {
             assert!(serde_json::json!({"text": text}).to_string().len() <= 16 << 10, "a node refuses the note {text}");
             self.node_notes.push(text);
         }
-        let mut sequences = Vec::new();
-        for (entry, action) in &plan.steps {
-            let sequence = self.submissions.len() as u64;
-            let (id, request, source) = match action {
-                Action::Keep(earlier) => {
-                    sequences.push(earlier.sequence.filter(|_| !earlier.get_node_id().is_empty()));
-                    continue;
-                }
-                Action::Submit { id, request, source } => (id.clone(), request.clone(), source),
-            };
-            assert!(self.submissions.iter().all(|submission| submission.id != id), "the node already has {id}");
-            assert!(source.len() <= 1024, "a node refuses the source {source}");
-            sequences.push(Some(sequence));
-            self.last_request = Some(request.clone());
-            self.row_dates.insert(sequence, entry.date);
-            self.submissions.push(Submission {
-                source: RowSource::parse(&id, Some(source)),
-                id,
-                node_id: None,
-                request: EntryRequest { ignore_later_counts: false, after_sequence: None, ..request },
-                state: SubmissionState::Accepted,
-                date,
-                submitted_on: date,
-                movements: None,
-                sequence: Some(sequence),
-                height: Some(earlier_count as u64),
-                submitted_by: "amina".to_owned(),
-                submitted_unix_ms: unix_ms,
-            });
+    }
+
+    /// Also asserts that a repetition with the same options, and one without any answer, books nothing.
+    #[track_caller]
+    pub fn assert_booked(&mut self, file: &str, options: &str, expected: &[&str]) {
+        let list_entries = |plan: Plan| Vec::from_iter(plan.steps.iter().map(|step| format_request(&step.request)));
+        assert_eq!(list_entries(self.import_file(file, options).expect(file)), expected, "{file}");
+        assert_eq!(list_entries(self.import_file(file, options).expect(file)), [""; 0], "a repetition of {file}");
+        if !["--source ", "--date", "--id-prefix"].iter().any(|option| options.contains(option)) {
+            assert_eq!(list_entries(self.import_file(file, "").expect(file)), [""; 0], "a plain repetition of {file}");
         }
-        if let Some(notes) = &mut self.notes {
-            notes.extend(plan.into_note(sequences, has_note));
+    }
+
+    #[track_caller]
+    pub fn assert_asked(&mut self, file: &str, options: &str, expected_code: &str, expected_text: &str) {
+        match self.import_file(file, options).map(|plan| plan.steps) {
+            Err(Stop::Question(question))
+                if question.code == expected_code && question.text.contains(expected_text) => {}
+            result => {
+                panic!("expected the question {expected_code} with {expected_text:?}, but got {result:?} for {file}")
+            }
         }
-        self.advance_clock(1);
-        Ok(self.submissions[earlier_count..].iter().map(|submission| format_request(&submission.request)).collect())
     }
 
     #[track_caller]
-    pub fn assert_booked(&mut self, file: &str, plan_options: PlanOptions, expected: &[&str]) {
-        assert_eq!(self.import_file(file, plan_options).unwrap(), expected);
-        assert_eq!(self.import_file(file, plan_options), Ok(Vec::new()), "a repeat must book nothing");
-    }
-
-    #[track_caller]
-    pub fn assert_refused(&mut self, file: &str, expected_cause: &str) {
-        let error = self.import_file(file, PlanOptions::default()).unwrap_err();
-        assert!(error.contains(expected_cause), "{error}");
-    }
-
-    /// For a file with several errors.
-    #[track_caller]
-    pub fn assert_any_error(&mut self, file: &str, expected_cause: &str) {
-        let errors = self.run_import(file, PlanOptions::default()).unwrap_err();
-        assert!(errors.iter().any(|error| error.contains(expected_cause)), "{errors:?}");
+    pub fn assert_refused(&mut self, file: &str, options: &str, expected_cause: &str) {
+        match self.import_file(file, options).map(|plan| plan.steps) {
+            Err(Stop::Errors(errors)) if errors.iter().any(|error| error.contains(expected_cause)) => {}
+            result => panic!("expected the error {expected_cause:?}, but got {result:?} for {file}"),
+        }
     }
 }

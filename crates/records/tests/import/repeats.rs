@@ -1,65 +1,144 @@
-//! No event is booked twice, and none is taken for an earlier one.
+//! A row that may be an entry from elsewhere is asked about, so that no event is booked twice and none is dropped.
 
-use slotledger_records::import::{PlanOptions, RowSource, SubmissionState};
+use serde_json::json;
+use slotledger_records::import::SubmissionState;
 
-use crate::{
-    node::{BOOK, Node, RETRY, SKIP},
-    parse_date,
-};
+use crate::{node::Node, parse_date};
 
-const FIRST_FILE: &str = "kind,item,quantity\nreceive,diesel,40\nreceive,diesel,60\n";
+const SKIP: &str = "--matching-rows skip";
+const BOOK: &str = "--matching-rows book";
+const ROWS_WITH_IDS: &str = "id,kind,item,quantity\nG-1,receive,diesel,40\nG-2,receive,diesel,60\n";
 
-#[test]
-fn an_edited_file_without_ids_needs_a_decision() {
-    for (rows, expected) in [
-        ("receive,diesel,40\nreceive,diesel,60\nreceive,diesel,10", &["receive diesel 10"][..]),
-        ("receive,diesel,10\nreceive,diesel,60\nreceive,diesel,40 l", &["receive diesel 10"]),
-        ("receive,diesel,40\nreceive,diesel,60\nreceive,diesel,40", &["receive diesel 40"]),
-    ] {
-        let (mut node, file) = (Node::with_file(FIRST_FILE), format!("kind,item,quantity\n{rows}\n"));
-        // On the same day, appended rows need no decision.
-        node.set_date(if file.starts_with(FIRST_FILE) { "2027-02-11" } else { "2027-02-10" });
-        node.assert_refused(&file, "the row equals entry ");
-        node.assert_booked(&file, SKIP, expected);
-    }
-    let dated_file = "kind,item,quantity,date\nreceive,diesel,40,2027-02-01\n";
-    Node::with_file(FIRST_FILE).assert_refused(dated_file, "the row equals entry 0");
-    Node::with_file(dated_file).assert_refused(FIRST_FILE, "the row equals entry 0");
+fn remove_first_column(file: &str) -> String {
+    file.lines().flat_map(|line| [line.split_once(',').unwrap().1, "\n"]).collect()
 }
 
 #[test]
 fn an_interrupted_import_resumes_however_the_file_is_saved() {
-    let mut node = Node::with_file(FIRST_FILE);
-    node.submissions.pop();
-    node.assert_booked(&FIRST_FILE.to_uppercase().replace(',', ";"), PlanOptions::default(), &["receive diesel 60"]);
+    for file in [ROWS_WITH_IDS, &remove_first_column(ROWS_WITH_IDS)] {
+        let mut node = Node::new();
+        node.step_limit = Some(1);
+        node.import_file(file, "").unwrap();
+        node.assert_booked(&file.replace("receive", "RECEIVE").replace(',', ";"), "", &["receive diesel 60"]);
+    }
 }
 
 #[test]
-fn an_equal_row_of_another_event_is_not_dropped() {
-    let create_file = |name: &str, value: &str| format!("item,counted,{name}\nrice,0,{value}\n");
-    let mut node = Node::with_file(&create_file("date", "2027-01-31"));
-    node.set_date("2027-02-28");
-    node.assert_booked(&create_file("date", "2027-02-28"), PlanOptions::default(), &["count rice 0"]);
-
-    let mut node = Node::with_file(&create_file("Month", "January"));
-    node.assert_refused(&create_file("Month", "February"), "--matching-rows book");
-    node.assert_booked(&create_file("Month", "February"), BOOK, &["count rice 0"]);
-    node.options.file_stem = "next-year".to_owned();
-    node.assert_refused(&create_file("Month", "January"), "--matching-rows book");
-
-    let file = "id,kind,item,qty,date\n1,receive,rice,5,2027-02-10\n";
-    Node::with_file(file)
-        .assert_refused(&file.replace("02-10", "02-20"), "id \"1\" was used with other content or another date");
+fn a_file_that_gains_or_loses_its_ids_books_nothing_again() {
+    for file in [
+        ROWS_WITH_IDS,
+        "_id,kind,item,qty,card,date\n91,issue,rice,5,17,2027-02-09\n",
+        "id,kind,item,qty,counterparty\nT-1,transfer,rice,5,2\nT-1,transfer,diesel,9,2\n",
+        "id,kind,item,qty,counterparty,waybill\nT-1,transfer,rice,5,2,W-1\nT-1,transfer,diesel,9,2,W-1\n",
+        "id,card,Rice (kg),Oil (l),date\nS-1,17,5,1,2027-01-20\n",
+        "id,item,counted,date\nC-1,rice,90,2027-02-10\n",
+    ] {
+        for [first_file, second_file] in [[file, &remove_first_column(file)], [&remove_first_column(file), file]] {
+            let mut node = Node::with_file(first_file).rename_file("another name");
+            node.assert_asked(second_file, "", "matching_rows", "may be entry 0 ");
+            node.assert_booked(second_file, SKIP, &[]);
+        }
+    }
+    for (first_options, options) in [("", "--id-prefix jan"), ("--id-prefix jan", "--source other")] {
+        let (mut node, file) = (Node::new(), remove_first_column(ROWS_WITH_IDS));
+        node.import_file(&file, first_options).unwrap();
+        node.assert_asked(
+            &file,
+            &format!("{options} --source-kind sheet").replace("jan", "jan --source other"),
+            "matching_rows",
+            "entry 1 ",
+        );
+    }
 }
 
 #[test]
-fn a_change_of_the_catalog_books_nothing_again() {
-    let file = "kind,item,quantity\nreceive,rice,2 bags\nreceive,diesel,5\n";
-    let mut node = Node::with_file(file);
-    let items = &mut node.options.catalog.as_mut().unwrap().items;
-    items[0].packs.insert("bag".to_owned(), 50);
-    items[4].code = "DIESEL".to_owned();
-    node.assert_booked(file, PlanOptions::default(), &[]);
+fn a_tally_row_that_was_scanned_or_typed_on_its_day_is_asked_about() {
+    let lines = json!([{"item": "kerosene", "quantity": 1}, {"item": "rice", "quantity": 5}]);
+    for request in [
+        json!({"kind": "issue", "item": "rice", "quantity": 5, "household": 17}),
+        json!({"kind": "basket", "lines": lines, "household": 17}),
+        json!({"kind": "late_issue", "item": "rice", "quantity": 5, "household": 17, "issued_on": "2027-02-10"}),
+    ] {
+        for tally in [
+            "card,Rice (kg),date\n17,5,2027-02-10\n",
+            "id,card,Rice (kg),date\nS-1,17,5,2027-02-10\n",
+            "id,card,Rice (kg)\nS-1,17,5\n",
+            "id,kind,item,qty,card,date\nS-1,late_issue,rice,5,17,2027-02-10\n",
+        ] {
+            let mut node = Node::new();
+            node.type_entry_with_id("scan", None, request.clone());
+            // The scan waited through a stall.
+            node.submissions[0].date = parse_date("2027-02-11");
+            node.assert_asked(tally, "", "matching_rows", "may be entry 0 ");
+            node.assert_asked(&tally.replace(",5", ",4"), SKIP, "changed_rows", "differs from entry 0 ");
+            assert_eq!(node.clone().import_file(tally, BOOK).unwrap().steps.len(), 1);
+            node.assert_booked(tally, SKIP, &[]);
+            // The user withdraws that answer.
+            assert_eq!(node.import_file(tally, "--new-lines 2 --changed-rows book").unwrap().steps.len(), 1);
+            node.assert_booked(tally, "", &[]);
+        }
+    }
+}
+
+#[test]
+fn only_the_cells_and_rows_that_were_not_scanned_are_booked() {
+    let mut node = Node::new();
+    for card in [17, 18, 19] {
+        node.type_entry(json!({"kind": "issue", "item": "rice", "quantity": 5, "household": card}));
+    }
+    let tally = "Date: 2027-02-10\ncard,Rice (kg),Kerosene (l)\n17,5,2\n18,5,\n20,5,2\n";
+    let expected = [
+        "late_issue kerosene 2 household=17 issued_on=2027-02-10",
+        "late_issue rice 5 household=18 issued_on=2027-02-10",
+        "late_issue household=20 issued_on=2027-02-10 lines=[{item:rice,quantity:5},{item:kerosene,quantity:2}]",
+    ];
+    node.assert_booked(tally, "--matching-rows skip --new-lines 4", &expected);
+}
+
+#[test]
+fn an_event_of_another_day_or_with_another_id_is_not_asked_about() {
+    let mut node = Node::with_file(ROWS_WITH_IDS);
+    node.assert_booked(&format!("{ROWS_WITH_IDS}G-3,receive,diesel,60\n"), "", &["receive diesel 60"]);
+    node.type_entry(json!({"kind": "issue", "item": "rice", "quantity": 5, "household": 17}));
+    for (name, date) in [("tally", "2027-01-20"), ("stall", "2027-02-09")] {
+        let expected = format!("late_issue rice 5 household=17 issued_on={date}");
+        node = node.rename_file(name);
+        node.assert_booked(&format!("card,Rice (kg),date\n17,5,{date}\n"), "", &[&expected]);
+    }
+    node.set_date("2027-02-11");
+    node.assert_booked("kind,item,qty,date\nreceive,diesel,40,2027-02-11\n", "", &["receive diesel 40"]);
+}
+
+#[test]
+fn equal_rows_of_several_dates_each_find_their_own_entry() {
+    let dates = ["2027-02-10", "2027-02-12", "2027-02-15"];
+    let file =
+        dates.iter().fold("date,kind,item,qty\n".to_owned(), |file, date| format!("{file}{date},receive,rice,5\n"));
+    for (has_disk, delay_days) in [(true, 0), (false, 0), (false, 1)] {
+        let mut node = Node::new();
+        for date in dates {
+            node.set_date(parse_date(date).add_days(delay_days));
+            node.type_entry(json!({"kind": "receive", "item": "rice", "quantity": 5}));
+        }
+        if !has_disk {
+            node.lose_disk();
+        }
+        node.assert_booked(&file, SKIP, &[]);
+    }
+}
+
+#[test]
+fn a_change_of_a_pack_books_nothing_again() {
+    for file in [
+        "kind,item,quantity\nreceive,rice,2 bags\n",
+        "id,kind,item,qty,to\nT,transfer,rice,2 bags,1\nT,transfer,diesel,5,1\n",
+        "id,card,Rice (bags),Oil (l)\nT,17,1,1\n",
+    ] {
+        let mut node = Node::with_file(file);
+        node.bag_size = Some(50);
+        node.assert_booked(file, "", &[]);
+        node.rename_file("renamed").assert_booked(file, "--source renamed --matching-rows skip", &[]);
+    }
 }
 
 #[test]
@@ -74,217 +153,129 @@ fn a_kobo_submission_is_booked_once_whichever_columns_are_exported() {
     ];
     for (first_index, first_file) in files.iter().enumerate() {
         for (index, file) in files.iter().enumerate() {
-            match Node::with_file(first_file).import_file(file, PlanOptions::default()) {
-                Ok(booked_entries) => assert!(booked_entries.is_empty(), "{first_file} {file}"),
-                Err(error) => {
-                    assert!([first_index, index].contains(&3) && error.contains("export both columns"), "{error}")
+            match Node::with_file(first_file).import_file(file, "") {
+                Ok(plan) => assert!(plan.steps.is_empty(), "{first_file} {file}"),
+                Err(stop) => {
+                    assert!([first_index, index].contains(&3) && format!("{stop:?}").contains("export both columns"))
                 }
             }
         }
     }
-    let (mut node, edited_file) =
-        (Node::with_file(&files[0]), files[1].replace(";5;", ";6;") + "receive;rice;7;92;second\n");
-    node.assert_refused(&edited_file, "other content");
-    node.assert_booked(&edited_file, SKIP, &["receive rice 7"]);
 }
 
 #[test]
-fn the_ids_of_the_first_release_are_recognized() {
-    for (file, released_id) in [
-        ("kind,item,quantity,household\nissue,rice,2 bags,17\n", "import-b141eff3fb7a1127/1"),
-        ("kind;item;qty;_id\nreceive;rice;5;91\n", "91"),
-        ("kind;item;qty;_id;meta/rootUuid\nreceive;rice;5;91;uuid:a\n", "uuid:a"),
-    ] {
-        let mut node = Node::with_file(file);
-        (node.submissions[0].id, node.submissions[0].source) =
-            (released_id.to_owned(), RowSource::parse(released_id, None));
-        node.assert_booked(file, PlanOptions::default(), &[]);
+fn both_copies_of_an_upload_are_one_submission() {
+    for (header, row) in
+        [("kind,item,qty,_index,_id,_uuid", "receive,diesel,500"), ("card,rice,kerosene,_index,_id,_uuid", "17,5,1")]
+    {
+        let create_file = |numbers: &[u32]| {
+            numbers.iter().fold(format!("{header}\n"), |file, number| format!("{file}{row},1,{number},a1b2\n"))
+        };
+        assert_eq!(Node::with_file(&create_file(&[91, 92])).submissions.len(), 1);
+        Node::with_file(&create_file(&[91])).assert_booked(&create_file(&[92]), "", &[]);
     }
 }
 
 #[test]
-fn an_id_that_a_spreadsheet_rewrote_is_not_a_new_event() {
+fn an_id_that_a_spreadsheet_rewrote_or_a_second_id_of_a_waybill_is_asked_about() {
     let file = "id,kind,item,qty\n0041,receive,rice,5\n";
-    Node::with_file(file).assert_refused(&file.replace("0041", "41"), "the row equals entry 0");
-    Node::with_file(file).assert_booked(&file.replace("0041", "42"), PlanOptions::default(), &["receive rice 5"]);
+    Node::with_file(file).assert_asked(&file.replace("0041", "41"), "", "matching_rows", "entry 0 ");
+    Node::with_file(file).assert_booked(&file.replace("0041", "42"), "", &["receive rice 5"]);
+    let file = "id,kind,item,qty,to,waybill\nT-1,transfer,rice,70,2,W-1\n";
+    for quantity in ["70", "75"] {
+        Node::with_file(file).assert_asked(
+            &file.replace("T-1", "7").replace("70", quantity),
+            "",
+            "matching_rows",
+            "entry 0 ",
+        );
+    }
+}
+
+#[test]
+fn a_reference_may_name_a_second_load() {
+    let file = "date,kind,item,qty,to,waybill\n2027-02-08,transfer,rice,500,1,TRK-12\n";
+    let mut node = Node::with_file(file);
+    node.assert_asked(&file.replace("TRK-12", "TRK-21"), "", "changed_rows", "entry 0 ");
+    for day in ["09", "10"] {
+        node = node.rename_file(day);
+        node.assert_booked(
+            &file.replace("02-08", &format!("02-{day}")),
+            "",
+            &["transfer rice 500 counterparty=1 reference=TRK-12"],
+        );
+    }
+}
+
+#[test]
+fn a_tally_row_is_booked_whole_or_not_at_all_and_only_after_a_question() {
+    let (mut node, file) = (Node::new(), "card,Rice (kg),Kerosene (l)\n17,5,11\n18,5,2\n");
+    node.assert_asked(file, "", "rejected_rows", "line 2: ");
+    node.assert_refused(file, "--rejected-rows stop", "line 2: ");
+    assert_eq!(node.import_file(file, "--rejected-rows submit").unwrap().steps.len(), 2);
+    assert_eq!([node.get_change("rice"), node.get_change("kerosene")], [-5, -2]);
+    node.assert_booked(file, "", &[]);
+    let expected = ["basket household=17 lines=[{item:rice,quantity:5},{item:kerosene,quantity:1}]"];
+    node.assert_booked(&file.replace("11", "1"), "--source-kind correction", &expected);
 }
 
 #[test]
 fn only_rows_that_booked_nothing_are_retried() {
-    for file in [FIRST_FILE, "id,kind,item,quantity\na,receive,diesel,40\nb,receive,diesel,60\n"] {
-        let mut node = Node::with_file(file);
-        node.submissions[1].state = SubmissionState::Rejected;
-        node.assert_booked(file, PlanOptions::default(), &[]);
-        node.assert_booked(file, RETRY, &["receive diesel 60"]);
-
-        node.submissions[2].state = SubmissionState::Unknown;
-        node.assert_refused(file, "line 3: the node lost the result");
-        node.assert_booked(file, BOOK, &["receive diesel 60"]);
-
-        // A row with an unknown result is booked if the ledger has an equal entry without id.
-        let mut node_without_disk = Node::with_file(file);
-        node_without_disk.lose_ids();
-        node.submissions.truncate(2);
-        node.submissions.iter_mut().for_each(|submission| submission.state = SubmissionState::Unknown);
-        node.submissions.insert(0, node_without_disk.submissions.remove(0));
-        node.assert_refused(file, "line 2: the row equals entry 0");
-        node.assert_booked(file, PlanOptions { changed_rows: BOOK.matching_rows, ..SKIP }, &["receive diesel 60"]);
+    let file = "id,date,kind,item,qty,card\na,2027-02-09,issue,rice,5,18\nb,2027-02-09,issue,rice,51,17\n";
+    for file in [file, &remove_first_column(file)] {
+        let mut node = Node::new();
+        node.import_file(file, "--rejected-rows submit").unwrap();
+        node.assert_booked(file, "--late", &[]);
+        let expected = ["late_issue rice 51 household=17 issued_on=2027-02-09"];
+        let rejected_rows = file.replace(&format!("{}\n", file.lines().nth(1).unwrap()), "");
+        node.clone().rename_file("rejected").assert_booked(&rejected_rows, "--late --retry-rejected", &expected);
+        let mut typed_node = node.clone();
+        typed_node.type_entry(
+            json!({"kind": "late_issue", "item": "rice", "quantity": 51, "household": 17, "issued_on": "2027-02-09"}),
+        );
+        typed_node.assert_asked(file, "--retry-rejected", "matching_rows", "entry 2 ");
+        node.assert_booked(file, "--late --retry-rejected", &expected);
     }
 }
 
 #[test]
-fn an_old_count_does_not_overwrite_later_movements() {
-    let mut node = Node::with_file("kind,item,qty,card\nissue,rice,5,17\n");
-    node.options.depot.as_mut().unwrap().date = parse_date("2027-02-11");
-    node.assert_refused("item,counted,date\nrice,90,2027-02-09\n", "add a column book_quantity");
-    let expected = ["count rice 90 book_quantity=95", "count diesel 7"];
-    node.assert_booked(
-        "item,counted,book,date\nrice,90,95,2027-02-09\ndiesel,7,,2027-02-09\n",
-        PlanOptions::default(),
-        &expected,
-    );
+fn a_row_whose_result_the_node_lost_is_compared_with_the_entries_without_id() {
+    let mut node = Node::with_file(ROWS_WITH_IDS);
+    let mut attempt = node.submissions[0].clone();
+    (attempt.state, attempt.sequence) = (SubmissionState::Unknown, None);
+    node.lose_disk();
+    node.host_notes.clear();
+    node.submissions.push(attempt);
+    node.assert_asked(ROWS_WITH_IDS, "", "matching_rows", "line 2 (receive, 40 l of diesel) may be entry 0 ");
 }
 
 #[test]
-fn goods_that_a_later_count_found_missing_are_not_booked_again() {
-    let ignore_counts = PlanOptions { ignore_later_counts: true, ..Default::default() };
-    let tally = "card,Rice (kg),date\n17,5,2027-02-08\n18,7,2027-02-08\n";
-    for (date, difference, is_refused) in [
-        ("02-08", -12, true),
-        ("02-08", -1, true),
-        ("02-08", 12, true),
-        ("02-08", 0, true),
-        ("02-10", -1, true),
-        ("02-10", 12, true),
-        ("02-10", 0, false),
-    ] {
-        let tally = &tally.replace("02-08", date);
-        let mut node = Node::with_file("item,counted\nrice,88\n");
-        node.set_count_difference(difference);
-        if is_refused {
-            node.assert_refused(tally, "line 2: the row may precede entry 0 of 2027-02-10 (count, 88 kg of rice)");
-        }
-        let plan_options = if is_refused { ignore_counts } else { PlanOptions::default() };
-        assert_eq!(node.import_file(tally, plan_options).unwrap().len(), 2);
+fn a_row_that_a_gap_may_hold_is_refused() {
+    let (mut node, file) = (Node::new(), "date,kind,item,qty\n2027-02-08,receive,rice,50\n");
+    node.gap_end_date = Some(parse_date("2027-02-08"));
+    for file in ["kind,item,qty\nreceive,rice,50\n", file, &file.replace("02-08", "02-09")] {
+        node.assert_refused(file, "", "slotledger restore");
     }
-    let mut node = Node::with_file("item,counted\nrice,150\n");
-    node.set_count_difference(50);
-    let receipt = "kind,item,qty,date\nreceive,rice,50,2027-02-09\n";
-    node.assert_refused(receipt, "reverse that count");
-    node.submissions[0].state = SubmissionState::Reversed;
-    node.assert_booked(receipt, PlanOptions::default(), &["receive rice 50"]);
+    node.clone().assert_booked(&file.replace("02-08", "02-10"), "", &["receive rice 50"]);
+    node.assert_booked(file, BOOK, &["receive rice 50"]);
 }
 
 #[test]
-fn a_count_of_the_same_day_includes_a_delivery_unless_the_file_lists_it_first() {
-    let (count, receipt) = ("kind,item,qty,date\ncount,rice,150,2027-02-10\n", "receive,rice,50,2027-02-10\n");
-    let mut node = Node::with_file(count);
-    node.set_count_difference(50);
-    node.assert_refused(&format!("kind,item,qty,date\n{receipt}"), "the row may precede entry 0");
-    node.assert_booked(&format!("{count}{receipt}"), SKIP, &["receive rice 50"]);
-}
-
-#[test]
-fn a_tally_row_that_was_scanned_or_typed_on_its_day_needs_a_decision() {
-    for earlier_file in [
-        "id,kind,item,qty,card\nscan,issue,rice,5,17\n",
-        "id,kind,item,qty,card\nscan,basket,kerosene,1,17\nscan,basket,rice,5,17\n",
-        "id,kind,item,qty,card,date\ntyped,late_issue,rice,5,17,2027-02-10\n",
-    ] {
-        for tally in [
-            "card,Rice (kg),date\n17,5,2027-02-10\n",
-            "id,card,Rice (kg),date\nS-1,17,5,2027-02-10\n",
-            "id,card,Rice (kg)\nS-1,17,5\n",
-            "id,kind,item,qty,card,date\nS-1,late_issue,rice,5,17,2027-02-10\n",
-        ] {
-            for create_node in [Node::with_file, Node::without_sources] {
-                let mut node = create_node(earlier_file);
-                // The scan waited through a stall.
-                node.submissions[0].date = parse_date("2027-02-11");
-                node.assert_refused(tally, "the row equals entry 0");
-                node.assert_refused(&tally.replace(",5", ",4"), "an edited form of entry 0");
-                node.assert_booked(tally, SKIP, &[]);
-                assert_eq!(node.import_file(tally, BOOK).unwrap().len(), 1);
-            }
-        }
-    }
-}
-
-#[test]
-fn a_scanned_row_does_not_make_the_other_rows_edits_of_other_scans() {
-    for create_node in [Node::with_file, Node::without_sources] {
-        let mut node = create_node("id,kind,item,qty,card\na,issue,rice,5,17\nb,issue,rice,5,18\n");
-        node.options.file_stem = "tally".to_owned();
-        let tally = "card,Rice (kg),date\n17,5,2027-02-10\n19,5,2027-02-10\n";
-        node.assert_booked(tally, SKIP, &["late_issue rice 5 household=19 issued_on=2027-02-10"]);
-    }
-}
-
-#[test]
-fn a_row_with_an_id_that_was_typed_on_its_day_needs_a_decision() {
-    for random_id in
-        ["console-0123456789abcdef0123456789abcdef", "0123456789abcdef", "0123456789012345", "@0-0123456789abcdef"]
-    {
-        let mut node = Node::without_sources(&format!("id,kind,item,qty\n{random_id},receive,rice,5\n"));
-        let file = "id,kind,item,qty,date\nGRN-7,receive,rice,5,2027-02-10\n";
-        node.assert_refused(file, "the row equals entry 0");
-        node.assert_booked(&file.replace("02-10", "02-09"), PlanOptions::default(), &["receive rice 5"]);
-    }
-}
-
-#[test]
-fn a_date_in_a_title_or_in_an_unreadable_cell_still_orders_a_row_and_a_count() {
-    let mut node = Node::with_file("item,counted,date\nrice,150,2027-02-10\n");
-    node.set_count_difference(50);
-    for file in [
-        "kind,item,qty,date\nreceive,rice,50,02/08/2027\n",
-        "kind,item,qty,date\nreceive,rice,50,8/2/27\n",
-        "Date: 8 February 2027\nkind,item,qty\nreceive,rice,50\n",
-    ] {
-        node.assert_refused(file, "the row may precede entry 0");
-    }
-    node.assert_booked(
-        "kind,item,qty,date\nreceive,rice,50,03/04/2027\n",
-        PlanOptions::default(),
-        &["receive rice 50"],
-    );
-    let mut node = Node::with_file("kind,item,qty,card\nissue,rice,5,17\n");
-    node.assert_refused("Count date,2027-02-09\nitem,counted\nrice,90\n", "the count of 2027-02-09 would overwrite");
-}
-
-#[test]
-fn an_old_count_does_not_replace_a_newer_one() {
-    let mut node = Node::with_file("item,counted,book,date\nrice,90,95,2027-02-09\n");
+fn the_date_of_a_confirmation_selects_among_the_waybills_with_its_reference() {
+    let load = json!({"kind": "transfer", "item": "rice", "quantity": 4, "counterparty": 0, "reference": "WB-77"});
+    let create_file = |date| format!("date,kind,item,qty,waybill\n{date},confirm,rice,4,WB-77\n");
+    let mut node = Node::new();
+    node.send_load(load.clone());
+    node.assert_booked(&create_file("2027-02-10"), "", &["confirm rice 4 counterparty=1 waybill=1"]);
+    node.set_date("2027-02-12");
+    node.send_load(load);
+    node.assert_booked(&create_file("2027-02-10"), "", &[]);
+    node = node.rename_file("second load");
+    node.assert_refused(&create_file("2027-02-11"), "", "it may be waybill ");
+    node.assert_booked(&create_file("2027-02-12"), "", &["confirm rice 4 counterparty=1 waybill=3"]);
     node.assert_refused(
-        "item,counted,book,date\nrice,99,100,2027-02-02\n",
-        "the count of 2027-02-02 is older than entry 0",
+        &create_file("2027-02-12").replace("rice,4,WB-77", "oil,4,WB-78"),
+        "--changed-rows book",
+        "no open waybill",
     );
-}
-
-#[test]
-fn an_issue_is_not_booked_again_as_a_late_issue() {
-    for file in [
-        "id,kind,item,qty,card,date\na,issue,rice,5,17,2027-02-09\n",
-        "kind,item,qty,card,date\nissue,rice,5,17,2027-02-09\n",
-    ] {
-        let mut node = Node::with_file(file);
-        node.options.is_late = true;
-        node.assert_booked(file, PlanOptions::default(), &[]);
-        node.submissions[0].state = SubmissionState::Rejected;
-        node.assert_booked(file, RETRY, &["late_issue rice 5 household=17 issued_on=2027-02-09"]);
-    }
-}
-
-#[test]
-fn a_column_that_is_added_later_makes_no_new_events() {
-    let file = "kind,item,qty,counterparty\ntransfer,amoxicillin,9,3\n";
-    let add_column =
-        |name: &str, value: &str| format!("kind,item,qty,counterparty,{name}\ntransfer,amoxicillin,9,3,{value}\n");
-    Node::with_file(file).assert_refused(&add_column("lot", "AMX1"), "the row equals entry 0");
-    Node::with_file(file).assert_refused(&add_column("id", "a"), "the row equals entry 0");
-    let expected = ["transfer amoxicillin 9 counterparty=3 lot=AMX2"];
-    let mut node = Node::with_file(&add_column("lot", "AMX1"));
-    node.assert_refused(&add_column("lot", "AMX2"), "an edited form of entry 0");
-    node.options.file_stem = "second-truck".to_owned();
-    node.assert_booked(&add_column("lot", "AMX2"), PlanOptions::default(), &expected);
 }

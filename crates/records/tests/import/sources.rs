@@ -5,8 +5,8 @@ use serde_json::json;
 use slotledger_records::import::{DecimalMark, ImportOptions};
 
 use crate::{
-    assert_entries, assert_refused, create_catalog_options, format_entries, list_errors, list_notices, parse_entries,
-    parse_valid,
+    assert_asked, assert_entries, assert_refused, create_catalog_options, format_entries, list_errors, list_notices,
+    parse_entries, parse_valid,
 };
 
 const OPENBOXES_HEADER: &str =
@@ -39,6 +39,7 @@ fn kobo_submissions_count_once_and_only_unless_a_reviewer_objects() {
     let rows: String = statuses.iter().enumerate().map(|(card, status)| create_row(card, card, status)).collect();
     let file = format!("{header}\n{rows}{}", create_row(0, 99, ""));
     assert_entries(&file, &["issue rice 5 household=0", "issue rice 5 household=1", "issue rice 5 household=2"]);
+    crate::assert_not_asked(&file);
     assert_eq!(list_notices(&file)[3], "line 7: ignored: line 2 is the same submission");
     assert_refused(file.replace("Not Approved", "Non approuvé"), 5, "_validation_status");
     assert_refused("kind;item;qty;_uuid\nreceive;rice;5;a\n", 2, "export the column _id too");
@@ -74,7 +75,7 @@ fn a_tally_sheet_has_one_entry_for_each_quantity() {
         format_entries(file, &ImportOptions::default())[..2],
         ["issue rice 12 household=17", "issue beans 1.5 kg household=17"]
     );
-    assert_refused(file.replace("Beans", "Baens"), 1, "no item has that name");
+    assert_asked(file.replace("Beans", "Baens"), "column \"Baens (kg)\"");
     assert_refused(file.replace(" (kg)", ""), 3, "the unit is missing");
     assert_refused(file.replace("Bao,-", "Bao,x"), 3, "rice \"x\"");
 }
@@ -121,6 +122,8 @@ fn a_tally_sheet_is_read_as_the_console_prints_it() {
     let expected =
         ["rice 10", "oil 1500"].map(|goods| format!("late_issue {goods} household=901 issued_on=2027-02-09"));
     assert_entries(file, &expected.each_ref().map(String::as_str));
+    crate::assert_not_asked(file);
+    assert!(!list_notices(file).concat().contains("9 February"), "the title that dates the rows is not ignored");
 }
 
 #[test]
@@ -146,7 +149,7 @@ fn cards_are_read_as_printed_and_depots_by_name() {
     assert_eq!(parse_valid(file, &create_catalog_options()), expected);
     assert_refused(file.replace("mill road", "Mill Rd"), 2, "no depot has this name");
     assert_refused(format!("{file}sv-0401-00001,,1\n"), 5, "already on line 2");
-    assert_refused("kind,item,qty,Location\nreceive,rice,5,Hilltop\n", 2, "be the row's depot");
+    assert_asked("kind,item,qty,Location\nreceive,rice,5,Hilltop\n", "column \"Location\", with \"Hilltop\"");
     assert_refused("kind,item,qty,From\nreceive,rice,5,Hilltop\n", 2, "must be transfer or confirm");
 }
 
@@ -162,7 +165,7 @@ fn the_rows_of_one_waybill_are_one_convoy() {
     );
     assert_refused("kind,waybill,item,qty\nconfirm,12,rice,4\n", 2, "it may be waybill 3-12 or 2-40");
     let file = "kind,waybill,item,qty,from\nconfirm,WB-99,rice,4,3\n";
-    crate::node::Node::new().assert_refused(file, "line 2: waybill \"WB-99\": no open waybill");
+    crate::node::Node::new().assert_refused(file, "", "line 2: waybill \"WB-99\": no open waybill");
 }
 
 #[test]

@@ -1,0 +1,181 @@
+//! The facts about a file that only its user knows. Each field answers one question.
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use super::read::date::{MINUTES_PER_DAY, TimeOfDay};
+
+/// The user's answers. The `fields` of a question's answer have these names, and null for an option without a value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
+#[command(next_help_heading = "Answers to questions")]
+#[serde(deny_unknown_fields)]
+pub struct Answers {
+    /// The source of which the file is a version or a sheet [default: the file's name]
+    #[arg(long, value_name = "NAME")]
+    pub source: Option<String>,
+    /// How a file without ids relates to the last one of its source
+    #[arg(long)]
+    pub source_kind: Option<SourceKind>,
+    /// What the rows are that may be booked already, at the counter or from another file
+    #[arg(long)]
+    pub matching_rows: Option<MatchingRows>,
+    /// What to do about rows that were changed or removed since their import
+    #[arg(long)]
+    pub changed_rows: Option<ChangedRows>,
+    /// The rows on these lines are new events, whatever they resemble
+    #[arg(long, value_name = "LINE,...", value_delimiter = ',')]
+    pub new_lines: Vec<u64>,
+    /// What to do about entries without a recorded source that may be removed rows
+    #[arg(long)]
+    pub unmatched_entries: Option<UnmatchedEntries>,
+    /// What to do if the ledger would reject some rows
+    #[arg(long)]
+    pub rejected_rows: Option<RejectedRows>,
+    /// Submit the rows again that the ledger rejected in an earlier import
+    #[arg(long)]
+    pub retry_rejected: bool,
+    /// When on its day the stock was counted. After a time, start or end decides for the entries that have none
+    #[arg(long, value_name = "start|end|HH:MM", value_delimiter = ',')]
+    pub counted_at: Vec<CountedAt>,
+    /// The goods of these entries moved before the file's counts, whatever --counted-at says
+    #[arg(long, value_name = "NUMBER,...", value_delimiter = ',')]
+    pub counted_entries: Vec<u64>,
+    /// Whether the file's counts are newer than the booked ones of their date
+    #[arg(long, value_name = "true|false")]
+    pub is_newer_count: Option<bool>,
+    /// Whether goods moved before the count whose documents are not booked yet
+    #[arg(long, value_name = "true|false")]
+    pub has_unbooked_documents: Option<bool>,
+    /// Whether the goods of the rows in question moved before the last count
+    #[arg(long, value_name = "true|false")]
+    pub is_counted: Option<bool>,
+    /// The goods on these lines moved before the last count, whatever --is-counted says
+    #[arg(long, value_name = "LINE,...", value_delimiter = ',')]
+    pub counted_lines: Vec<u64>,
+    /// Whether the receiver's count included a load that is returned or reversed
+    #[arg(long, value_name = "true|false")]
+    pub is_counted_by_receiver: Option<bool>,
+    /// The answer to the question for today's date, as that question prints it
+    #[arg(long, value_name = "TEXT")]
+    pub current_date: Option<String>,
+    /// Whether no column that is not read changes or cancels a row.
+    #[arg(skip)]
+    pub ignore_other_columns: bool,
+    /// Whether no text outside the table gives the rows a date, a unit, a lot or a depot.
+    #[arg(skip)]
+    pub ignore_text: bool,
+}
+
+impl Answers {
+    /// Sets the answers that `fields` names. Fails if a field is none of them.
+    pub fn merge_fields(&mut self, fields: &Map<String, Value>) -> Result<(), serde_json::Error> {
+        let mut answers = serde_json::to_value(&*self)?;
+        for (name, value) in fields {
+            answers[name] = if value.is_null() { true.into() } else { value.clone() };
+        }
+        *self = serde_json::from_value(answers)?;
+        Ok(())
+    }
+}
+
+/// How a file without ids relates to the last one of its source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum SourceKind {
+    /// Each version has the rows of the one before, and adds new ones
+    Log,
+    /// Each version is a new sheet, with new events only
+    Sheet,
+    /// This version corrects the one before; unlike the other two, it is not remembered
+    Correction,
+}
+
+/// What the rows are that resemble entries from elsewhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum MatchingRows {
+    /// They are the same events: do not book them again
+    Skip,
+    /// They are new events: book them too
+    Book,
+}
+
+/// What to do about rows that were changed or removed since their import.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangedRows {
+    /// The file is right: reverse the entries, and book the changed rows
+    Reverse,
+    /// The ledger is right: keep the entries, and ignore the changed rows
+    Skip,
+    /// Both are right: keep the entries, and book the changed rows as new events
+    Book,
+}
+
+/// What to do about entries without a recorded source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum UnmatchedEntries {
+    /// None is a removed or corrected row of the file
+    Keep,
+    /// Import nothing, so that some can be reversed first
+    Stop,
+}
+
+/// What to do if the ledger would reject some rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum RejectedRows {
+    /// Book the other rows, and record these as rejected
+    Submit,
+    /// Import nothing
+    Stop,
+}
+
+/// The time of a count on its day.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum CountedAt {
+    /// Before every booked entry of the day.
+    Start,
+    /// At this many minutes after midnight.
+    Time(TimeOfDay),
+    /// After every booked entry of the day.
+    End,
+}
+
+impl TryFrom<String> for CountedAt {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let parse_time = || {
+            let (hours, minutes) = text.split_once(':')?;
+            let (hours, minutes) = (u16::from(hours.parse::<u8>().ok()?), u16::from(minutes.parse::<u8>().ok()?));
+            Some(60 * hours + minutes).filter(|&time| minutes < 60 && i32::from(time) < MINUTES_PER_DAY)
+        };
+        match text.as_str() {
+            "start" => Ok(Self::Start),
+            "end" => Ok(Self::End),
+            _ => parse_time().map(Self::Time).ok_or_else(|| "expected start, end or a time such as 14:30".to_owned()),
+        }
+    }
+}
+
+impl std::str::FromStr for CountedAt {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.to_owned().try_into()
+    }
+}
+
+impl From<CountedAt> for String {
+    fn from(counted_at: CountedAt) -> Self {
+        match counted_at {
+            CountedAt::Start => "start".to_owned(),
+            CountedAt::Time(time) => format!("{:02}:{:02}", time / 60, time % 60),
+            CountedAt::End => "end".to_owned(),
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Converts the rows of a table to validated entries.
+
+use std::collections::HashMap;
+
+use slotledger_ledger::{
+    Catalog, Category, EntryKind, EntryRequest, Item, LineRequest, Quantity, Recipient, RecipientKind,
+};
+
+use super::{
+    columns::Column,
+    counts::merge_counts,
+    header::Header,
+    identity::{FileIdentity, IdAssigner, ImportedEntry, number_entries},
+    item_totals::check_item_totals,
+    row_parser::RowParser,
+    table::Table,
+};
+use crate::import::{
+    messages::Messages,
+    read::{row::Row, words::hash_bytes},
+};
+
+const MAX_ID_BYTES: usize = 128;
+
+/// Returns the valid entries of `table`, and adds an error or a notice to `messages` for each other row.
+pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<ImportedEntry>, FileIdentity) {
+    let header = &table.header;
+    let mut file = FileIdentity::new(table);
+    read_cancelled_rows(table, &mut file);
+    let parser = RowParser::new(table, messages);
+    let mut id_assigner = IdAssigner::new(table, &file);
+    let mut entries = Vec::<ImportedEntry>::with_capacity(table.rows.len());
+    let mut first_uploads = HashMap::new();
+    for row in &table.rows {
+        let result = parser.parse_row(row, messages).and_then(|mut row_entries| {
+            let row_ids = id_assigner.assign_ids(row, &mut row_entries)?;
+            file.row_ids.extend(row_ids.ids);
+            // KoboToolbox can store one upload twice, under two values of `_id`.
+            let number = header.get_cell(row, Column::KoboId);
+            let upload = (row.line, number, entries.len()..entries.len() + row_entries.len());
+            match row_ids.uuid.map(|uuid| first_uploads.entry(uuid).or_insert(upload).clone()) {
+                Some((line, first_number, indexes))
+                    if line != row.line && (number != first_number || !header.contains(Column::Id)) =>
+                {
+                    merge_upload(&mut entries[indexes], row_entries, line)?;
+                    messages.add_notice(row.line, format!("ignored: line {line} is the same submission"));
+                }
+                _ => entries.extend(row_entries),
+            }
+            Ok(())
+        });
+        messages.record_result(row.line, result);
+    }
+    inherit_count_times(&mut entries);
+    check_item_totals(table, (&entries, &file.cancelled_entries), messages);
+    remove_repeated_goods(table, &mut entries, messages);
+    let mut entries = merge_lines(merge_counts(entries, &file.cancelled_entries, header, messages), messages);
+    entries.retain_mut(|entry| {
+        let catalog = header.options.catalog.as_ref();
+        let result = match entry.waybill_error {
+            None => validate_request(&mut entry.request, catalog),
+            Some(_) => validate_without_waybill(&mut entry.request, catalog),
+        };
+        messages.record_result(entry.line, result).is_some() && check_lot(entry, header, messages)
+    });
+    number_entries(&mut entries, header.options);
+    file.has_date_column = header.contains(Column::Date);
+    for entry in entries.iter().filter(|entry| entry.id.len() > MAX_ID_BYTES) {
+        messages.add_error(entry.line, format!("id is longer than {MAX_ID_BYTES} bytes"));
+    }
+    (entries, file)
+}
+
+/// Gives each count without a time that of the count of its date just above it. People write a stocktake's time once.
+fn inherit_count_times(entries: &mut [ImportedEntry]) {
+    for index in 1..entries.len() {
+        let [above, entry] = [&entries[index - 1], &entries[index]];
+        if above.is_count() && entry.is_count() && above.date == entry.date {
+            entries[index].time = entry.time.or(above.time);
+        }
+    }
+}
+
+/// Removes with an error each row that repeats the id and the goods of another, and would become a second line of its entry. A
+/// basket or a convoy may have an item twice, but not in equal rows.
+fn remove_repeated_goods(table: &Table, entries: &mut Vec<ImportedEntry>, messages: &mut Messages) {
+    let mut first_lines = HashMap::new();
+    entries.retain(|ImportedEntry { line, id, request, identity, .. }| {
+        if identity.is_derived() || request.kind == EntryKind::Count {
+            return true;
+        }
+        let kind = table.header.get_kind(table.get_row(*line));
+        let cell_hash =
+            matches!(kind, Some(EntryKind::Basket | EntryKind::Transfer)).then(|| identity.cell_hash.clone());
+        let key = (id.clone(), request.item.clone(), request.lot.clone(), cell_hash);
+        let first_line = *first_lines.entry(key).or_insert(*line);
+        if first_line != *line {
+            let remedy = "remove the row if it is a copy, or else give it another id or add up the two";
+            messages.add_error(*line, format!("id {id:?} is already used on line {first_line}; {remedy}"));
+        }
+        first_line == *line
+    });
+}
+
+/// Returns whether `entry` has the lot without which the ledger would reject it, and otherwise adds a message.
+fn check_lot(ImportedEntry { line, request, .. }: &ImportedEntry, header: &Header, messages: &mut Messages) -> bool {
+    let needs_lot =
+        request.lot.is_none() && matches!(request.kind, EntryKind::Receive | EntryKind::Count | EntryKind::WriteOff);
+    let item = request.item.as_ref().and_then(|code| header.options.find_item(code));
+    let Some(Item { code, .. }) = item.filter(|item| needs_lot && item.is_lot_tracked) else { return true };
+    // OpenBoxes lists a product without stock that way. Each lot in stock needs a row of its own there.
+    match header.is_openboxes && request.quantity == Some(0.into()) {
+        true => messages.add_notice(*line, format!("ignored: the row counts no lot of {code}")),
+        false => messages.add_error(*line, format!("{code} is tracked by lot; fill in a column lot")),
+    }
+    false
+}
+
+/// Gives the ids of a second copy of an upload to the `entries` of the first, which is on `line`.
+fn merge_upload(entries: &mut [ImportedEntry], copies: Vec<ImportedEntry>, line: u64) -> Result<(), String> {
+    if !entries.iter().map(|entry| &entry.request).eq(copies.iter().map(|copy| &copy.request)) {
+        return Err(format!("line {line} is the same submission with other content"));
+    }
+    for (entry, copy) in entries.iter_mut().zip(copies) {
+        entry.identity.aliases.extend([copy.id].into_iter().chain(copy.identity.aliases));
+    }
+    Ok(())
+}
+
+/// Adds the ids of the cancelled rows to `file`, and the entries that they would be.
+fn read_cancelled_rows(table: &Table, file: &mut FileIdentity) {
+    let (header, messages) = (&table.header, &mut Messages::default());
+    let (parser, mut id_assigner) = (RowParser::new(table, messages), IdAssigner::new(table, file));
+    let quantity_indexes = [Column::Quantity, Column::Counted].map(|column| header.get_index(column));
+    for row in &table.cancelled_rows {
+        // The quantity of a cancelled row is often struck out.
+        let cells = row.record.iter().enumerate();
+        let record = cells.map(|(index, cell)| if quantity_indexes.contains(&Some(index)) { "0" } else { cell });
+        let zeroed_row = Row { record: record.collect(), ..row.clone() };
+        let mut entries =
+            [row, &zeroed_row].into_iter().find_map(|row| parser.parse_row(row, messages).ok()).unwrap_or_default();
+        let ids = id_assigner.assign_ids(row, &mut entries).unwrap_or_default().ids;
+        file.row_ids.extend(ids);
+        for entry in &mut entries {
+            // An invalid entry is compared as it is.
+            let _ = validate_request(&mut entry.request, header.options.catalog.as_ref());
+        }
+        file.cancelled_entries.extend(entries);
+    }
+}
+
+/// Makes the rows with one id the lines of one entry.
+fn merge_lines(rows: Vec<ImportedEntry>, messages: &mut Messages) -> Vec<ImportedEntry> {
+    let mut entries = Vec::<ImportedEntry>::with_capacity(rows.len());
+    let mut indexes_by_id = HashMap::with_capacity(rows.len());
+    let mut last_count_lines = HashMap::new();
+    for mut entry in rows {
+        let item = entry.request.item.clone();
+        if entry.request.kind == EntryKind::Count {
+            last_count_lines.insert(item.clone(), entry.line);
+        }
+        if entry.request.kind == EntryKind::Basket {
+            if entry.identity.file_hash.is_some() {
+                messages
+                    .add_error(entry.line, "kind basket requires an id column, which groups the rows of one basket");
+                continue;
+            }
+            entry.request.lines = take_lines(&mut entry.request);
+        }
+        // The lines of a confirmation stay apart, so that a loss_reason closes only its own line.
+        if entry.request.kind == EntryKind::Confirm
+            && let Some(first_entry) = indexes_by_id.get(&entry.id).map(|&index: &usize| &entries[index].request)
+            && first_entry.kind == EntryKind::Confirm
+            && (&first_entry.item, &first_entry.lot) != (&entry.request.item, &entry.request.lot)
+        {
+            let goods = entry.request.item.iter().cloned().chain(entry.request.lot.as_ref().map(ToString::to_string));
+            entry.id.extend(goods.map(|code| format!("/{code}")));
+        }
+        let entry_index = *indexes_by_id.entry(entry.id.clone()).or_insert(entries.len());
+        match entries.get_mut(entry_index) {
+            Some(first_entry) => {
+                let count_line = last_count_lines.get(&item);
+                if let Some(count_line) = count_line.filter(|&&line| first_entry.line < line && line < entry.line) {
+                    let message = format!(
+                        "the row is booked with line {}, before the count on line {count_line}; put both rows on one \
+                         side of that count",
+                        first_entry.line
+                    );
+                    messages.add_error(entry.line, message);
+                }
+                messages.record_result(entry.line, append_line(first_entry, entry)).unwrap_or_default()
+            }
+            None => entries.push(entry),
+        }
+    }
+    entries
+}
+
+fn append_line(first_entry: &mut ImportedEntry, mut entry: ImportedEntry) -> Result<(), String> {
+    let mut request = first_entry.request.clone();
+    // A basket is late if any of its items is in a later ration period.
+    let kinds = [request.kind, entry.request.kind];
+    if kinds.contains(&EntryKind::Basket) && kinds.contains(&EntryKind::LateIssue) {
+        for request in [&mut request, &mut entry.request] {
+            (request.kind, request.issued_on) = (EntryKind::LateIssue, entry.date);
+        }
+    }
+    let has_same_date = first_entry.date == entry.date;
+    let has_lines = matches!(request.kind, EntryKind::Basket | EntryKind::LateIssue | EntryKind::Transfer);
+    match take_lines(&mut request).zip(take_lines(&mut entry.request)) {
+        Some((lines, new_lines)) if has_lines && request == entry.request && has_same_date => {
+            first_entry.request = EntryRequest { lines: Some([lines, new_lines].concat()), ..request };
+            let content_hash = &mut first_entry.identity.content_hash;
+            *content_hash = hash_bytes(format!("{content_hash}{}", entry.identity.content_hash).as_bytes());
+            Ok(())
+        }
+        _ => Err(format!("id {:?} is already used on line {}", entry.id, first_entry.line)),
+    }
+}
+
+fn take_lines(request: &mut EntryRequest) -> Option<Vec<LineRequest>> {
+    request.lines.take().or_else(|| {
+        Some(vec![LineRequest {
+            item: request.item.take()?,
+            quantity: request.quantity.take()?,
+            lot: request.lot.take(),
+        }])
+    })
+}
+
+/// Validates a confirmation or a return whose waybill is unknown.
+fn validate_without_waybill(request: &mut EntryRequest, catalog: Option<&Catalog>) -> Result<(), String> {
+    let mut completed_request = EntryRequest { counterparty: Some(0), waybill: Some(0), ..request.clone() };
+    validate_request(&mut completed_request, catalog)?;
+    *request = EntryRequest { counterparty: request.counterparty, waybill: None, ..completed_request };
+    Ok(())
+}
+
+/// Applies the node's checks to `request`. With a catalog, also converts its quantities to base units.
+fn validate_request(request: &mut EntryRequest, catalog: Option<&Catalog>) -> Result<(), String> {
+    if let Some(catalog) = catalog {
+        // Only the node can resolve a cut-off.
+        let after_sequence = request.after_sequence.take();
+        *request = EntryRequest { after_sequence, ..request.normalize(catalog).map_err(|error| error.to_string())? };
+        return Ok(());
+    }
+    // Codes and units cannot be checked, so the request is resolved against a catalog made of its own codes.
+    let mut request = EntryRequest { after_sequence: None, ..request.clone() };
+    let lines = request.lines.iter().flatten();
+    let item_codes = request.item.iter().chain(lines.map(|line| &line.item));
+    let items = item_codes.map(|code| Item::new(code, Category::Ration, "unit", 0)).collect();
+    let recipient =
+        request.recipient.clone().map(|code| Recipient { code, kind: RecipientKind::Other, is_suspended: false });
+    let line_quantities = request.lines.iter_mut().flatten().map(|line| &mut line.quantity);
+    for quantity in request.quantity.iter_mut().chain(&mut request.book_quantity).chain(line_quantities) {
+        if let Quantity::Text(text) = quantity {
+            let is_positive = text.contains(['1', '2', '3', '4', '5', '6', '7', '8', '9']);
+            *quantity = Quantity::BaseUnits(is_positive.into());
+        }
+    }
+    let catalog = Catalog { items, recipients: recipient.into_iter().collect(), ..Catalog::default() };
+    request.normalize(&catalog).map(drop).map_err(|error| error.to_string())
+}

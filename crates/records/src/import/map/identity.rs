@@ -1,0 +1,316 @@
+//! The ids by which a later import recognizes a row. See `journal/import-ids-and-ambiguity.md`.
+
+use std::collections::{HashMap, HashSet};
+
+use serde::Serialize;
+use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, Quantity};
+
+use super::{
+    columns::Column,
+    header::{Header, Layout},
+    options::ImportOptions,
+    table::Table,
+    units::normalize_unit,
+};
+use crate::import::read::{
+    date::TimeOfDay,
+    row::Row,
+    words::{hash_bytes, shorten_hash},
+};
+
+const KOBO_ID_PREFIX: &str = "kobo/";
+const KOBO_UUID_PREFIX: &str = "uuid:";
+/// Stands for the date in the id of a row that has none.
+const NO_DATE: &str = "undated";
+
+/// An entry that was read from a file. It serializes as the body of `POST /v1/entries`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ImportedEntry {
+    /// The line on which the entry's first row starts.
+    #[serde(skip)]
+    pub line: u64,
+    /// The idempotency key.
+    pub id: String,
+    /// The entry.
+    #[serde(flatten)]
+    pub request: EntryRequest,
+    /// The date of the event.
+    #[serde(skip)]
+    pub date: Option<Date>,
+    /// The time of day of the event.
+    #[serde(skip)]
+    pub(crate) time: Option<TimeOfDay>,
+    /// The date as written and in UTC, if the row's time has an offset. Releases 0.2.0 and 0.3.0 took these for its date.
+    #[serde(skip)]
+    pub(crate) legacy_dates: Option<[Date; 2]>,
+    /// The place of counted goods in the depot.
+    #[serde(skip)]
+    pub(crate) bin: Option<String>,
+    /// The hashes of the bins in which a count found goods.
+    #[serde(skip)]
+    pub(crate) bin_hashes: Vec<u16>,
+    /// The hashes of the bins that a count found empty.
+    #[serde(skip)]
+    pub(crate) empty_bin_hashes: Vec<u16>,
+    /// The error for a row whose waybill the node does not list. It counts only if the row is not booked yet.
+    #[serde(skip)]
+    pub(crate) waybill_error: Option<String>,
+    #[serde(skip)]
+    pub(crate) identity: Identity,
+}
+
+/// What identifies an entry beside its id.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Identity {
+    /// The ids that the same event has in another export, or had in version 0.1.0.
+    pub aliases: Vec<String>,
+    /// The prefix of ids that may belong to the same event, although the file cannot tell.
+    pub incomparable_prefix: Option<&'static str>,
+    /// If the id is derived from the content, as `row-HASH/DATE/OCCURRENCE`: the hash of the file, which is appended.
+    pub file_hash: Option<String>,
+    /// Whether the id is the reference of a waybill, because the file has no ids.
+    pub is_reference: bool,
+    /// The hash of the row's fields, which does not depend on the size of a pack.
+    pub content_hash: String,
+    /// The hash of all cells of the entry's first row.
+    pub cell_hash: String,
+    /// The hash of the row's KoboToolbox UUID.
+    pub uuid_hash: Option<String>,
+}
+
+impl Identity {
+    /// Returns whether the file gives the entry no id.
+    pub fn is_derived(&self) -> bool {
+        self.file_hash.is_some() || self.is_reference
+    }
+}
+
+/// What a file tells about earlier entries beside its rows' content.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FileIdentity {
+    /// The hash of the file's cells and name, followed by the option `date`.
+    pub(crate) hash: String,
+    /// The hash of the names of the columns.
+    pub(crate) column_hash: String,
+    pub(crate) is_tally: bool,
+    /// Without one, a title or the user gives all rows one date, or they have none.
+    pub(crate) has_date_column: bool,
+    /// The ids and aliases of all rows, even of those that book nothing.
+    pub(crate) row_ids: HashSet<String>,
+    /// The entries that the rows with a void status would be.
+    pub(crate) cancelled_entries: Vec<ImportedEntry>,
+}
+
+impl FileIdentity {
+    pub(super) fn new(Table { header, file_hash, .. }: &Table) -> Self {
+        let date_suffix = header.options.date.map(|date| format!("@{date}")).unwrap_or_default();
+        Self {
+            hash: shorten_hash(*file_hash) + &format_name_suffix(&header.options.source) + &date_suffix,
+            column_hash: header.hash_names(),
+            is_tally: header.layout == Layout::Tally,
+            ..Self::default()
+        }
+    }
+}
+
+/// Returns what follows the hash of the cells in the hash of a file with `file_stem`.
+pub(crate) fn format_name_suffix(file_stem: &str) -> String {
+    format!("-{}", &hash_bytes(file_stem.as_bytes())[..8])
+}
+
+impl ImportedEntry {
+    pub(crate) fn new(line: u64, request: EntryRequest, date: Option<Date>, bin: Option<String>) -> Self {
+        Self {
+            line,
+            id: String::new(),
+            request,
+            date,
+            time: None,
+            legacy_dates: None,
+            bin,
+            bin_hashes: Vec::new(),
+            empty_bin_hashes: Vec::new(),
+            waybill_error: None,
+            identity: Identity::default(),
+        }
+    }
+
+    pub(crate) fn is_count(&self) -> bool {
+        self.request.kind == EntryKind::Count
+    }
+
+    /// Returns the id under which the entry is submitted.
+    pub fn get_submission_id(&self) -> String {
+        self.identity.file_hash.as_ref().map_or_else(|| self.id.clone(), |hash| format!("{}/{hash}", self.id))
+    }
+}
+
+/// The ids of one row.
+#[derive(Default)]
+pub(super) struct RowIds {
+    /// The row's id, if it has one, followed by its aliases.
+    pub ids: Vec<String>,
+    /// The alias that all copies of a KoboToolbox upload share.
+    pub uuid: Option<String>,
+    incomparable_prefix: Option<&'static str>,
+}
+
+/// Gives ids to the entries of one file, in file order.
+pub(super) struct IdAssigner<'a> {
+    header: &'a Header<'a>,
+    file_hash: String,
+    occurrence_counts: HashMap<String, u32>,
+}
+
+impl<'a> IdAssigner<'a> {
+    pub fn new(table: &'a Table, file: &FileIdentity) -> Self {
+        Self { header: &table.header, file_hash: file.hash.clone(), occurrence_counts: HashMap::new() }
+    }
+
+    /// Sets the ids of the `entries` of `row`, and returns those that the file gives the row.
+    pub fn assign_ids(&mut self, row: &Row, entries: &mut [ImportedEntry]) -> Result<RowIds, String> {
+        let mut row_ids = self.read_ids(row)?;
+        let reference = entries.first().and_then(|entry| entry.request.reference.as_ref());
+        let mut reference_id = reference.filter(|_| row_ids.ids.is_empty()).map(|text| format!("waybill/{text}"));
+        if let Some(prefix) = &self.header.options.id_prefix {
+            let ids = row_ids.ids.iter_mut().chain(&mut row_ids.uuid).chain(&mut reference_id);
+            ids.for_each(|id| *id = format!("{prefix}/{id}"));
+        }
+        for entry in entries {
+            let item = entry.request.item.as_ref().filter(|_| self.header.layout == Layout::Tally);
+            let append_item = |id: &String| item.map_or_else(|| id.clone(), |item| format!("{id}/{item}"));
+            let mut ids = row_ids.ids.iter().chain(&reference_id).map(append_item);
+            let id = ids.next().or_else(|| format_stocktake_id(&entry.request));
+            let content_hash = self.hash_content(&entry.request);
+            let identity = Identity {
+                aliases: ids.collect(),
+                incomparable_prefix: row_ids.incomparable_prefix,
+                file_hash: id.is_none().then(|| self.file_hash.clone()),
+                is_reference: reference_id.is_some(),
+                uuid_hash: row_ids.uuid.as_ref().map(|uuid| hash_bytes(append_item(uuid).as_bytes())),
+                cell_hash: hash_bytes(row.format_key().as_bytes()),
+                content_hash,
+            };
+            entry.id = id.unwrap_or_else(|| {
+                let date = entry
+                    .legacy_dates
+                    .map(|[written, _]| written)
+                    .or(entry.date)
+                    .map_or(NO_DATE.to_owned(), |date| date.to_string());
+                let stem = format_content_prefix(&identity.content_hash) + &date;
+                format!("{stem}/{}", self.count_occurrence(&stem))
+            });
+            entry.identity = identity;
+        }
+        Ok(row_ids)
+    }
+
+    fn read_ids(&mut self, row: &Row) -> Result<RowIds, String> {
+        let header = self.header;
+        let id_column =
+            [Column::Id, Column::KoboId, Column::KoboRootUuid].into_iter().find(|&column| header.contains(column));
+        let Some(id_column) = id_column else {
+            if header.contains(Column::KoboUuid) {
+                return Err("_uuid changes when a submission is edited; export the column _id too".to_owned());
+            }
+            return Ok(RowIds::default());
+        };
+        header.get_cell(row, id_column).ok_or_else(|| format!("{id_column} is blank"))?;
+        let mut ids = Vec::from_iter(header.get_cell(row, Column::Id).map(str::to_owned));
+        let own_id_count = ids.len();
+        let number = header.parse_integer::<u64>(row, Column::KoboId)?;
+        ids.extend(number.into_iter().flat_map(|number| [format!("{KOBO_ID_PREFIX}{number}"), number.to_string()]));
+        let uuid = get_kobo_uuid(header, row);
+        ids.extend(uuid.into_iter().flat_map(|uuid| [format!("{KOBO_UUID_PREFIX}{uuid}"), uuid.to_owned()]));
+        if let Some(submission_id) = ids.get(own_id_count).filter(|_| header.contains(Column::KoboParentIndex)) {
+            let repeat_number = self.count_occurrence(submission_id);
+            ids[own_id_count..].iter_mut().for_each(|id| *id = format!("{id}/{repeat_number}"));
+        }
+        let incomparable_prefix = match id_column {
+            Column::KoboRootUuid => Some(KOBO_ID_PREFIX),
+            Column::KoboId if !header.contains(Column::KoboRootUuid) => Some(KOBO_UUID_PREFIX),
+            _ => None,
+        };
+        let uuid = ids[own_id_count..].iter().find(|id| id.starts_with(KOBO_UUID_PREFIX)).cloned();
+        Ok(RowIds { ids, uuid, incomparable_prefix })
+    }
+
+    /// The hash covers the fields as the file gives them, so it does not depend on pack sizes or on the ledger's date.
+    /// It omits the fields that a later version of the file may add.
+    fn hash_content(&self, request: &EntryRequest) -> String {
+        let mut request = EntryRequest {
+            lot: None,
+            expires_on: None,
+            loss_reason: None,
+            reason_code: None,
+            book_quantity: None,
+            ..remove_lateness(request)
+        };
+        let item = request.item.as_deref().and_then(|code| self.header.options.find_item(code));
+        if let Some(quantity) = &mut request.quantity
+            && let Quantity::Text(text) = &*quantity
+        {
+            let (number, unit) = text.split_once(' ').unwrap_or((text, ""));
+            let item_without_packs = item.map(|item| Item { packs: Default::default(), ..item.clone() });
+            let base_units = item_without_packs.and_then(|item| quantity.to_base_units(&item).ok());
+            *quantity =
+                base_units.map_or_else(|| Quantity::Text(format!("{number} {}", normalize_unit(unit))), Into::into);
+        }
+        hash_bytes(&serde_json::to_vec(&request).expect("a request is representable in JSON"))
+    }
+
+    fn count_occurrence(&mut self, key: &str) -> u32 {
+        *self.occurrence_counts.entry(key.to_owned()).and_modify(|count| *count += 1).or_insert(1)
+    }
+}
+
+/// Returns the id and the identity of the sum of `parts`. They do not depend on the order of the parts.
+pub(super) fn merge_ids(parts: &[ImportedEntry]) -> (String, Identity) {
+    let mut parts = Vec::from_iter(parts);
+    parts.sort_by_key(|part| &part.id);
+    let prefixes: String = parts.iter().map(|part| format_content_prefix(&part.identity.content_hash)).collect();
+    let identity = Identity { content_hash: hash_bytes(prefixes.as_bytes()), ..parts[0].identity.clone() };
+    (parts[0].id.replacen(&parts[0].identity.content_hash, &identity.content_hash, 1), identity)
+}
+
+/// A stocktake has one count of each item and lot.
+fn format_stocktake_id(EntryRequest { after_sequence, item, lot, .. }: &EntryRequest) -> Option<String> {
+    let lot_suffix = lot.as_ref().map(|lot| format!("/{lot}")).unwrap_or_default();
+    Some(format!("stocktake-{}/{}{lot_suffix}", (*after_sequence)?, item.as_ref()?))
+}
+
+fn format_content_prefix(content_hash: &str) -> String {
+    format!("row-{content_hash}/")
+}
+
+/// Returns the first UUID of a KoboToolbox submission, or else its current one.
+fn get_kobo_uuid<'r>(header: &Header, row: &'r Row) -> Option<&'r str> {
+    let uuid = header.get_cell(row, Column::KoboRootUuid).or(header.get_cell(row, Column::KoboUuid))?;
+    Some(uuid.strip_prefix(KOBO_UUID_PREFIX).unwrap_or(uuid))
+}
+
+/// Returns `request` as it would be on the day of its event.
+fn remove_lateness(request: &EntryRequest) -> EntryRequest {
+    let kind = match request.kind {
+        EntryKind::LateIssue if request.lines.is_some() => EntryKind::Basket,
+        EntryKind::LateIssue => EntryKind::Issue,
+        kind => kind,
+    };
+    EntryRequest { kind, issued_on: None, ..request.clone() }
+}
+
+/// Numbers the entries of a file without ids. With a prefix, the numbers are the ids. Without, they follow a hash of
+/// all entries as in version 0.1.0, and are aliases.
+pub(super) fn number_entries(entries: &mut [ImportedEntry], options: &ImportOptions) {
+    if entries.iter().all(|entry| entry.identity.file_hash.is_none()) {
+        return;
+    }
+    let requests: Vec<_> = entries.iter().map(|entry| remove_lateness(&entry.request)).collect();
+    let hash = hash_bytes(&serde_json::to_vec(&requests).expect("a request is representable in JSON"));
+    for (entry_number, entry) in (1..).zip(entries).filter(|(_, entry)| entry.identity.file_hash.is_some()) {
+        match &options.id_prefix {
+            Some(prefix) => (entry.id, entry.identity.file_hash) = (format!("{prefix}/{entry_number}"), None),
+            None => entry.identity.aliases.push(format!("import-{hash}/{entry_number}")),
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! Maps the columns of a file to fields, and its rows to entries or households.
+
+pub mod columns;
+mod counts;
+mod entries;
+pub mod file;
+mod header;
+pub mod identity;
+mod item_totals;
+pub mod options;
+mod register;
+mod row_parser;
+mod table;
+mod titles;
+mod totals;
+mod units;
+pub mod unread;
+mod waybills;

@@ -1,0 +1,370 @@
+//! Converts one row to entry requests.
+
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, LotCode, Quantity, ReasonCode};
+use strum::VariantArray;
+
+use super::{
+    columns::Column,
+    header::{Header, Layout, find_labelled_value},
+    identity::ImportedEntry,
+    options::ImportOptions,
+    table::Table,
+    units::{build_quantity, has_small_base_unit, is_base_unit, is_dash, is_item_unit, normalize_unit},
+    waybills::WaybillParser,
+};
+use crate::import::{
+    messages::Messages,
+    read::{
+        date::{
+            DateOrder, TimeOfDay, find_date_order, parse_date, parse_expiry, parse_time_cell, parse_time_of_day,
+            parse_timestamp,
+        },
+        number::split_quantity,
+        row::Row,
+        words::{normalize_key, parse_keyword, parse_kind},
+    },
+};
+
+pub(super) struct RowParser<'a> {
+    header: &'a Header<'a>,
+    options: &'a ImportOptions,
+    /// The date and the text of the title `Date:`, unless the user gives a date.
+    title_date: Option<(Date, &'a str)>,
+    /// The line and the text of each cell of the column of units.
+    units: Vec<(u64, &'a str)>,
+}
+
+impl<'a> RowParser<'a> {
+    pub fn new(table: &'a Table, messages: &mut Messages) -> Self {
+        let (header, options) = (&table.header, table.header.options);
+        let title = find_labelled_value(&table.title_rows, Column::Date).filter(|_| options.date.is_none());
+        let title_date = title.and_then(|(line, text)| match parse_date(text, options.date_order) {
+            Ok(date) => Some((date, text)),
+            Err(cause) if header.layout == Layout::Tally => {
+                messages.add_error(line, format!("date {text:?}: {cause}"));
+                None
+            }
+            Err(_) => None,
+        });
+        Self {
+            header,
+            options,
+            title_date,
+            units: table.rows.iter().filter_map(|row| Some((row.line, header.get_cell(row, Column::Unit)?))).collect(),
+        }
+    }
+
+    /// Returns the row's entries, without ids. A count has no quantity if its cell is blank.
+    pub fn parse_row(&self, row: &Row, messages: &mut Messages) -> Result<Vec<ImportedEntry>, String> {
+        let header = self.header;
+        let kind =
+            header.parse_cell(row, Column::Kind, parse_kind)?.or(self.options.kind).or(header.get_default_kind());
+        let kind = kind.ok_or("kind is blank; fill in a kind column or pass --kind")?;
+        if header.layout == Layout::Tally {
+            return self.parse_tally_row(row, kind, messages);
+        }
+        let is_counted = kind == EntryKind::Count && header.contains(Column::Counted);
+        let [column, other_column] =
+            if is_counted { [Column::Counted, Column::Quantity] } else { [Column::Quantity, Column::Counted] };
+        self.ignore_cell(row, other_column, &format!("kind {kind} takes its quantity from {column}"), messages);
+        let code = header.get_cell(row, Column::Item);
+        let quantity = self.parse_quantity(row, column, code)?;
+        Ok(vec![self.build_entry(
+            row,
+            EntryRequest { item: code.map(Into::into), quantity, ..EntryRequest::new(kind) },
+            messages,
+        )?])
+    }
+
+    fn parse_tally_row(
+        &self,
+        row: &Row,
+        kind: EntryKind,
+        messages: &mut Messages,
+    ) -> Result<Vec<ImportedEntry>, String> {
+        let mut entries = Vec::new();
+        for (cell_index, code) in self.header.item_columns() {
+            let is_nothing =
+                |text: &str| is_dash(text) || split_quantity(text, None).is_ok_and(|(number, _)| number == "0");
+            let Some(text) = row.get_value(cell_index).filter(|text| !is_nothing(text)) else { continue };
+            let quantity = self.parse_quantity_cell(row, cell_index, text, self.options.find_item(code));
+            let quantity = quantity.map_err(|cause| format!("{code} {text:?}: {cause}"))?;
+            entries.push(self.build_entry(row, EntryRequest::with_item(kind, code, quantity), messages)?);
+        }
+        if entries.is_empty() {
+            messages.add_notice(row.line, "ignored: every quantity is blank or 0");
+        }
+        Ok(entries)
+    }
+
+    /// Completes `goods`, which has the kind, the item and the quantity.
+    fn build_entry(&self, row: &Row, goods: EntryRequest, messages: &mut Messages) -> Result<ImportedEntry, String> {
+        let (header, kind) = (self.header, goods.kind);
+        let item = goods.item.as_deref().and_then(|code| self.options.find_item(code));
+        let parse_reason = |text: &str| parse_keyword(text, ReasonCode::VARIANTS);
+        let expiry_order = self.get_date_order(Column::ExpiresOn);
+        let mut request = EntryRequest {
+            item: goods.item.as_ref().map(|code| item.map_or(code, |item| &item.code).to_ascii_lowercase()),
+            household: header.parse_card(row, Column::Household)?,
+            counterparty: self.parse_counterparty(row, kind, messages)?,
+            recipient: header.get_cell(row, Column::Recipient).map(str::to_ascii_lowercase),
+            lot: header
+                .parse_cell(row, Column::Lot, |text| text.parse::<LotCode>().map_err(|error| error.to_string()))?,
+            expires_on: header.parse_cell(row, Column::ExpiresOn, |text| parse_expiry(text, expiry_order))?,
+            loss_reason: header.parse_cell(row, Column::LossReason, parse_reason)?,
+            reason_code: header.parse_cell(row, Column::ReasonCode, parse_reason)?,
+            book_quantity: self.parse_quantity(row, Column::BookQuantity, goods.item.as_deref())?,
+            after_sequence: header.parse_integer(row, Column::AfterSequence)?.filter(|_| kind == EntryKind::Count),
+            target_sequence: header.parse_integer(row, Column::TargetSequence)?,
+            new_card: header.parse_card(row, Column::NewCard)?,
+            ..goods
+        };
+        let date_text = header.get_cell(row, Column::Date).filter(|_| self.has_date_column(kind));
+        let date = self.parse_event_date(row, &request, messages)?;
+        let waybill_error = WaybillParser { header }.parse_waybill(row, &mut request, date)?;
+        if !matches!(kind, EntryKind::Transfer | EntryKind::Confirm | EntryKind::Return) {
+            self.ignore_cell(row, Column::Waybill, &format!("kind {kind} has none"), messages);
+        }
+        check_book_unit(&request, item)?;
+        let mut bin = header.get_cell(row, Column::Bin).map(str::to_lowercase);
+        if let Some(item) = item.filter(|item| !item.is_lot_tracked) {
+            for column in [Column::Lot, Column::ExpiresOn] {
+                self.ignore_cell(row, column, &format!("{} is not tracked by lot", item.code), messages);
+            }
+            // The counts of such lots add up, as those of bins do.
+            bin = request.lot.take().map(|lot| format!("{lot} {}", bin.as_deref().unwrap_or_default())).or(bin);
+            request.expires_on = None;
+        }
+        self.check_numeric_lot(&request)?;
+        self.apply_date(&mut request, date, item)?;
+        let date_order = self.get_date_order(Column::Date);
+        let legacy_dates = date_text
+            .filter(|text| text.contains(':'))
+            .and_then(|text| Some([parse_date(text, date_order).ok()?, parse_timestamp(text, date_order, 0).ok()?]));
+        Ok(ImportedEntry {
+            time: self.read_time(row, kind, date_text),
+            legacy_dates,
+            bin_hashes: Vec::from_iter(
+                header.get_cell(row, Column::Bin).filter(|_| kind == EntryKind::Count).map(hash_bin),
+            ),
+            waybill_error,
+            ..ImportedEntry::new(row.line, request, date, bin)
+        })
+    }
+
+    /// Fails if the lot of `request` is new, and equals a held one as a number. A spreadsheet stores `0241107` as 241107.
+    fn check_numeric_lot(&self, EntryRequest { item, lot, .. }: &EntryRequest) -> Result<(), String> {
+        let Some(((item, lot), depot)) = item.as_ref().zip(lot.as_ref()).zip(self.options.depot.as_ref()) else {
+            return Ok(());
+        };
+        let normalize_lot = |lot: &LotCode| {
+            let text = lot.to_string();
+            let (integer, fraction) = text.split_once('.').unwrap_or((&text, ""));
+            let is_number = integer.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
+            is_number.then(|| format!("{}.{}", integer.trim_start_matches('0'), fraction.trim_end_matches('0')))
+        };
+        let mut held_lots = depot.lots.iter().filter(|(code, _)| code.eq_ignore_ascii_case(item)).map(|(_, lot)| lot);
+        let number = normalize_lot(lot).filter(|_| held_lots.clone().all(|held_lot| held_lot != lot));
+        match held_lots.find(|held_lot| number.is_some() && normalize_lot(held_lot) == number) {
+            Some(held_lot) => Err(format!(
+                "lot {lot} may be lot {held_lot}, which the depot holds, since a spreadsheet drops zeros; format the column \
+                 as text and type that code, or book another lot with `slotledger submit`"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    fn ignore_cell(&self, row: &Row, column: Column, cause: &str, messages: &mut Messages) {
+        if self.header.get_cell(row, column).is_some() {
+            messages.add_notice(row.line, format!("ignored {column}: {cause}"));
+        }
+    }
+
+    /// Returns the other depot of a transfer, and checks the columns that must name the submitting depot.
+    fn parse_counterparty(
+        &self,
+        row: &Row,
+        kind: EntryKind,
+        messages: &mut Messages,
+    ) -> Result<Option<NodeIndex>, String> {
+        let header = self.header;
+        let [own_column, other_column] = match kind {
+            EntryKind::Receive | EntryKind::Confirm | EntryKind::Return => [Column::Destination, Column::Origin],
+            _ => [Column::Origin, Column::Destination],
+        };
+        if let Some(node_depot) = &self.options.depot {
+            for column in [Column::Depot, own_column] {
+                if let Some(depot) = header.parse_depot(row, column)?.filter(|&depot| depot != node_depot.index) {
+                    return Err(format!("{column} is {depot}, but the node is depot {}", node_depot.index));
+                }
+            }
+        }
+        let counterparty = header.parse_depot(row, Column::Counterparty)?;
+        if !matches!(kind, EntryKind::Transfer | EntryKind::Confirm | EntryKind::Return) {
+            if let Some(name) =
+                header.get_cell(row, other_column).filter(|name| self.options.find_depot(name).is_some())
+            {
+                return Err(format!(
+                    "{other_column} {name:?} is a depot, so the kind must be transfer or confirm, not {kind}"
+                ));
+            }
+            self.ignore_cell(row, other_column, &format!("kind {kind} has none"), messages);
+            return Ok(counterparty);
+        }
+        match (counterparty, header.parse_depot(row, other_column)?) {
+            (Some(first), Some(second)) if first != second => {
+                Err(format!("counterparty is {first}, but {other_column} is {second}"))
+            }
+            (first, second) => Ok(first.or(second)),
+        }
+    }
+
+    fn get_date_order(&self, column: Column) -> Option<DateOrder> {
+        let stated_order = find_date_order(&self.header.cells[self.header.get_index(column)?].name);
+        stated_order.or(self.options.date_order).or(self.header.is_openboxes.then_some(DateOrder::MonthFirst))
+    }
+
+    fn parse_event_date(
+        &self,
+        row: &Row,
+        request: &EntryRequest,
+        messages: &mut Messages,
+    ) -> Result<Option<Date>, String> {
+        // Above a column of dates, the title may date the export.
+        let title_date = self.title_date.filter(|_| {
+            self.header.layout == Layout::Tally
+                || !self.header.contains(Column::Date)
+                || !self.has_date_column(request.kind)
+        });
+        let default_date = self.options.date.or(title_date.map(|(date, _)| date));
+        if !self.has_date_column(request.kind) {
+            self.ignore_cell(row, Column::Date, "it is that of the goods' arrival", messages);
+            return Ok(default_date);
+        }
+        let (date_order, zone_minutes) = (self.get_date_order(Column::Date), self.options.get_zone_minutes());
+        match self
+            .header
+            .parse_cell(row, Column::Date, |text| parse_timestamp(text, date_order, zone_minutes))?
+            .or(default_date)
+        {
+            None if self.header.contains(Column::Date)
+                && request.quantity.is_some()
+                && request.after_sequence.is_none() =>
+            {
+                Err("date is blank; fill it in or pass --date".to_owned())
+            }
+            date => Ok(date),
+        }
+    }
+
+    /// Returns the time of day in `date_text`, or else in the column `time`, or for a count in the title `Date:`.
+    fn read_time(&self, row: &Row, kind: EntryKind, date_text: Option<&str>) -> Option<TimeOfDay> {
+        let zone_minutes = self.options.get_zone_minutes();
+        let title = self.title_date.filter(|_| kind == EntryKind::Count && date_text.is_none());
+        (date_text.and_then(|text| parse_time_of_day(text, zone_minutes)))
+            .or_else(|| parse_time_cell(self.header.get_cell(row, Column::Time)?, zone_minutes))
+            .or_else(|| parse_time_of_day(title?.1, zone_minutes))
+    }
+
+    /// Returns false if the dates are those of a column such as `Date received`, which a count sheet has for each lot.
+    fn has_date_column(&self, kind: EntryKind) -> bool {
+        kind != EntryKind::Count || !self.header.has_arrival_dates()
+    }
+
+    fn is_late(&self, request: &EntryRequest) -> bool {
+        self.options.is_late || request.kind == EntryKind::LateIssue
+    }
+
+    /// Makes sure that an issue is charged to the ration period of its date.
+    fn apply_date(&self, request: &mut EntryRequest, date: Option<Date>, item: Option<&Item>) -> Result<(), String> {
+        if !is_issue(request) {
+            return Ok(());
+        }
+        let depot = self.options.depot.as_ref().filter(|_| request.household.is_some());
+        let period = depot.zip(item).and_then(|(depot, item)| depot.ration_periods.get(&item.code));
+        match (date, period) {
+            (Some(date), Some(period)) if date >= period.end => {
+                Err(format!("date {date} is in a later ration period than the ledger's"))
+            }
+            (Some(date), _) => {
+                if self.is_late(request)
+                    || self.header.layout == Layout::Tally
+                    || period.is_some_and(|period| date < period.start)
+                {
+                    (request.kind, request.issued_on) = (EntryKind::LateIssue, Some(date));
+                }
+                Ok(())
+            }
+            (None, _) if self.is_late(request) => {
+                Err("a late issue needs its date; add a column date or pass --date".to_owned())
+            }
+            (None, _) => Ok(()),
+        }
+    }
+
+    fn parse_quantity(&self, row: &Row, column: Column, code: Option<&str>) -> Result<Option<Quantity>, String> {
+        let Some(cell_index) = self.header.get_index(column) else { return Ok(None) };
+        let item = code.and_then(|code| self.options.find_item(code));
+        self.header.parse_cell(row, column, |text| self.parse_quantity_cell(row, cell_index, text, item))
+    }
+
+    fn parse_quantity_cell(
+        &self,
+        row: &Row,
+        cell_index: usize,
+        text: &str,
+        item: Option<&Item>,
+    ) -> Result<Quantity, String> {
+        let header = self.header;
+        let (number, cell_unit) = split_quantity(text, header.get_decimal_mark(row, Some(cell_index)))?;
+        let (unit, row_unit) =
+            (cell_unit.or(header.cells[cell_index].unit.as_deref()), header.get_cell(row, Column::Unit));
+        if let Some((unit, row_unit)) =
+            unit.zip(row_unit).filter(|(left, right)| normalize_unit(left) != normalize_unit(right))
+        {
+            return Err(format!("its unit is {unit:?}, but the column of units has {row_unit:?}"));
+        }
+        if let Some(item) = item.filter(|_| unit.or(row_unit).is_none() && number != "0") {
+            let expects_unit = header.layout == Layout::Tally || header.contains(Column::Unit);
+            // People write a unit once for the rows under it.
+            let earlier_unit = self.units[..self.units.partition_point(|(line, _)| *line < row.line)].last();
+            let earlier_unit = earlier_unit.filter(|(_, unit)| is_item_unit(unit, item) && !is_base_unit(unit, item));
+            let doubt = ((expects_unit && has_small_base_unit(item)).then(|| "the unit is missing".to_owned()))
+                .or(earlier_unit.map(|(line, unit)| format!("the unit is blank under the {unit} of line {line}")));
+            if let Some(doubt) = doubt {
+                let Item { code, unit, .. } = item;
+                return Err(format!(
+                    "{doubt}, and {code} is held in {unit}; name the unit in the cell or in the header"
+                ));
+            }
+        }
+        build_quantity(&number, unit.or(row_unit), item)
+    }
+}
+
+fn hash_bin(name: &str) -> u16 {
+    let [first, second, ..] = *blake3::hash(normalize_key(name).as_bytes()).as_bytes();
+    u16::from_le_bytes([first, second])
+}
+
+fn is_issue(request: &EntryRequest) -> bool {
+    matches!(request.kind, EntryKind::Issue | EntryKind::Basket | EntryKind::LateIssue)
+}
+
+/// Fails if only one of a count's two figures has a unit, and that is not the base unit.
+fn check_book_unit(request: &EntryRequest, item: Option<&Item>) -> Result<(), String> {
+    let ((Some(Quantity::Text(text)), Some(Quantity::BaseUnits(number @ 1..)))
+    | (Some(Quantity::BaseUnits(number @ 1..)), Some(Quantity::Text(text)))) =
+        (&request.quantity, &request.book_quantity)
+    else {
+        return Ok(());
+    };
+    match item.zip(text.split_once(' ')).filter(|(item, (_, unit))| !is_base_unit(unit, item)) {
+        Some((item, (_, unit))) => Err(format!(
+            "{number} may be in {unit} or in {}; name the unit of both the count and book_quantity",
+            item.unit
+        )),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,193 @@
+//! Pairs the lines of a file's rows with booked lines. Each line of either side is in at most one pair.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use slotledger_ledger::Date;
+
+use super::{
+    history::{BookedLine, History},
+    line::{Line, hash_key},
+};
+use crate::import::map::identity::ImportedEntry;
+
+pub(crate) struct RowLine<'a> {
+    pub line: Line<'a>,
+    pub entry: &'a ImportedEntry,
+    /// The index of the booked line that it has claimed.
+    pub booked_index: Option<usize>,
+    /// Whether it differs from that line, or its id is booked with other lines.
+    pub is_changed: bool,
+    /// Whether it only resembles that line, which is from elsewhere.
+    pub is_matching: bool,
+    /// Whether it is changed, and a standing entry has its id.
+    pub has_used_id: bool,
+}
+
+impl RowLine<'_> {
+    pub fn has_id(&self) -> bool {
+        !self.entry.identity.is_derived()
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.booked_index.is_none() && !self.is_changed
+    }
+
+    /// Returns whether the row has the content of `booked`, and may have its date.
+    pub fn is_equal(&self, booked: &BookedLine) -> bool {
+        booked.iter_forms().any(|form| self.has_form(form, booked) && self.may_have_date(form.date, booked))
+    }
+
+    fn has_form(&self, form: &Line, booked: &BookedLine) -> bool {
+        // The size of a pack may have changed.
+        let has_same_figures = booked.content_hash == Some(&self.entry.identity.content_hash)
+            && (booked.is_standing() || booked.linked_line.is_none());
+        self.line.has_same_fields(form) && (self.line.quantity == form.quantity || has_same_figures)
+    }
+
+    pub fn may_have_date(&self, booked_date: Option<Date>, booked: &BookedLine) -> bool {
+        let is_legacy = booked.source.map_or(!booked.submission.has_random_id(), |source| source.label.is_none());
+        match (self.line.date, booked_date) {
+            (None, _) => true,
+            // Before the catalog had its offset, a date east of UTC could be the ledger's next.
+            (Some(date), None) => date <= booked.submission.date.add_days(is_legacy.into()),
+            (Some(date), Some(booked_date)) => {
+                date == booked_date
+                    || is_legacy && self.entry.legacy_dates.is_some_and(|dates| dates.contains(&booked_date))
+            }
+        }
+    }
+}
+
+pub(crate) struct Claims<'a> {
+    pub history: History<'a>,
+    /// In file order.
+    pub rows: Vec<RowLine<'a>>,
+    /// For each booked line, whether a row has claimed it.
+    pub is_claimed: Vec<bool>,
+}
+
+impl<'a> Claims<'a> {
+    pub fn new(entries: &'a [ImportedEntry], history: History<'a>) -> Self {
+        let rows = entries.iter().flat_map(|entry| {
+            let lines = Line::split_request(&entry.request, entry.date).into_iter();
+            lines.map(move |line| RowLine {
+                line,
+                entry,
+                booked_index: None,
+                is_changed: false,
+                is_matching: false,
+                has_used_id: false,
+            })
+        });
+        Self { rows: rows.collect(), is_claimed: vec![false; history.lines.len()], history }
+    }
+
+    /// Lets each open row claim the oldest free booked line that shares a key with it and passes `is_match`. A standing
+    /// line precedes one that is not. Returns the indexes of the rows that have claimed one.
+    pub fn claim_lines<R: IntoIterator<Item = u64>, B: IntoIterator<Item = u64>>(
+        &mut self,
+        list_row_keys: impl Fn(&RowLine) -> R,
+        list_booked_keys: impl Fn(&BookedLine) -> B,
+        is_match: impl Fn(&RowLine, &BookedLine) -> bool,
+    ) -> Vec<usize> {
+        let row_keys = self.rows.iter().filter(|row| row.is_open()).flat_map(&list_row_keys);
+        let mut indexes_by_key: FxHashMap<_, _> = row_keys.map(|key| (key, VecDeque::new())).collect();
+        let (lines, mut row_indexes) = (&self.history.lines, Vec::new());
+        if indexes_by_key.is_empty() {
+            return row_indexes;
+        }
+        for is_standing in [true, false] {
+            for index in
+                (0..lines.len()).filter(|&index| !self.is_claimed[index] && lines[index].is_standing() == is_standing)
+            {
+                for key in list_booked_keys(&lines[index]) {
+                    indexes_by_key.entry(key).and_modify(|indexes| indexes.push_back(index));
+                }
+            }
+        }
+        for (row_index, row) in self.rows.iter_mut().enumerate().filter(|(_, row)| row.is_open()) {
+            row.booked_index = list_row_keys(row).into_iter().find_map(|key| {
+                let indexes = indexes_by_key.get_mut(&key)?;
+                while indexes.pop_front_if(|index| self.is_claimed[*index]).is_some() {}
+                indexes
+                    .remove(indexes.iter().position(|&index| !self.is_claimed[index] && is_match(row, &lines[index]))?)
+            });
+            if let Some(index) = row.booked_index {
+                self.is_claimed[index] = true;
+                row_indexes.push(row_index);
+            }
+        }
+        row_indexes
+    }
+
+    /// Lets the rows that pass `is_row` claim equal lines that pass `is_booked` and `is_match`, first those of their date.
+    pub fn claim_equal_lines(
+        &mut self,
+        is_row: impl Fn(&RowLine) -> bool,
+        is_booked: impl Fn(&BookedLine) -> bool,
+        is_match: impl Fn(&RowLine, &BookedLine) -> bool,
+    ) -> Vec<usize> {
+        /// Stands in a key for the date of a line that has none, and for any date.
+        const UNDATED: Option<Option<Date>> = Some(None);
+        const ANY_DATE: Option<Option<Date>> = None;
+        let mut row_indexes = Vec::new();
+        for (is_exact, is_by_hash) in [(true, false), (true, true), (false, false), (false, true)] {
+            let create_key = |line: &Line, content_hash: Option<&str>, date| {
+                hash_key((
+                    line.subject,
+                    line.get_base_units().filter(|_| !is_by_hash),
+                    content_hash.filter(|_| is_by_hash),
+                    date,
+                ))
+            };
+            let list_row_keys = |row: &RowLine| {
+                let legacy_dates = row.entry.legacy_dates.into_iter().flatten().map(|date| Some(Some(date)));
+                let dates = match (is_exact, row.line.date) {
+                    _ if !is_row(row) => Vec::new(),
+                    (true, date) => vec![Some(date)],
+                    (false, None) => vec![ANY_DATE],
+                    (false, Some(_)) => legacy_dates.chain([UNDATED]).collect(),
+                };
+                Vec::from_iter(
+                    dates.into_iter().map(|date| create_key(&row.line, Some(&row.entry.identity.content_hash), date)),
+                )
+            };
+            let list_booked_keys = |booked: &BookedLine| {
+                let forms = booked.iter_forms().filter(|_| is_booked(booked));
+                Vec::from_iter(forms.flat_map(|form| {
+                    [Some(form.date), ANY_DATE].map(|date| create_key(form, booked.content_hash, date))
+                }))
+            };
+            row_indexes.extend(self.claim_lines(list_row_keys, list_booked_keys, |row, booked| {
+                row.is_equal(booked) && is_match(row, booked)
+            }));
+        }
+        row_indexes
+    }
+
+    /// Opens the rows that pass `is_released`, and withdraws their claims.
+    pub fn release_rows(&mut self, is_released: impl Fn(&RowLine, Option<&BookedLine>) -> bool) {
+        for row in
+            self.rows.iter_mut().filter(|row| is_released(row, row.booked_index.map(|it| &self.history.lines[it])))
+        {
+            row.booked_index.take().inspect(|&index| self.is_claimed[index] = false);
+            (row.is_changed, row.is_matching) = (false, false);
+        }
+    }
+
+    /// Iterates over the rows that have a claim, each with its booked line.
+    pub fn iter_pairs(&self) -> impl Iterator<Item = (&RowLine<'a>, &BookedLine<'a>)> {
+        self.rows.iter().filter_map(|row| Some((row, &self.history.lines[row.booked_index?])))
+    }
+
+    /// Iterates over the booked lines that no row has claimed.
+    pub fn iter_free_lines(&self) -> impl Iterator<Item = &BookedLine<'a>> {
+        self.history
+            .lines
+            .iter()
+            .zip(&self.is_claimed)
+            .filter(|(_, is_claimed)| !**is_claimed)
+            .map(|(booked, _)| booked)
+    }
+}

@@ -1,0 +1,259 @@
+//! Finds the booked line that each row of a file stands for, or may stand for.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use slotledger_ledger::EntryKind;
+
+use super::{
+    claims::{Claims, RowLine},
+    history::BookedLine,
+    line::{Line, hash_key},
+    source::SourceName,
+    submission::SubmissionState,
+};
+use crate::import::{
+    answers::Answers,
+    map::{identity::FileIdentity, options::DepotState},
+};
+
+/// The booked lines for which a file must have rows.
+pub(super) struct Scope<'a> {
+    pub file: &'a FileIdentity,
+    pub name: &'a SourceName,
+    /// The sheets of which the file is a version.
+    pub sheets: BTreeSet<usize>,
+}
+
+impl Scope<'_> {
+    /// Returns whether the file has the row of one of the ids of `booked`, even a cancelled or an empty one.
+    pub fn has_id(&self, booked: &BookedLine) -> bool {
+        // The cells of a tally row and the lines of a confirmation have the row's id, followed by their item.
+        let has_suffix = self.file.is_tally || booked.line.kind == EntryKind::Confirm;
+        let ids = booked.ids.iter().filter(|_| !self.file.row_ids.is_empty());
+        let mut row_ids = ids.flat_map(|id| {
+            let end = has_suffix.then(|| id.rfind(&format!("/{}", booked.line.item))).flatten();
+            (!self.file.is_tally).then_some(&**id).into_iter().chain(end.map(|end| &id[..end]))
+        });
+        row_ids.any(|id| self.file.row_ids.contains(id))
+    }
+
+    pub fn is_in_sheets(&self, booked: &BookedLine) -> bool {
+        booked.sheet.is_some_and(|sheet| self.sheets.contains(&sheet))
+    }
+
+    pub fn contains(&self, booked: &BookedLine) -> bool {
+        (self.is_in_sheets(booked) || self.has_id(booked)) && !booked.is_detached(&self.name.hash)
+    }
+}
+
+/// Pairs the rows with the lines that are booked under their ids, and adds the sheets of those to `scope`.
+pub(super) fn compare_ids(claims: &mut Claims, scope: &mut Scope, depot: &DepotState) {
+    let list_row_keys = |row: &RowLine| {
+        let identity = &row.entry.identity;
+        let id = row.entry.get_submission_id();
+        Vec::from_iter([&id].into_iter().chain(&identity.aliases).chain(&identity.uuid_hash).map(hash_key))
+    };
+    let list_booked_keys = |booked: &BookedLine| {
+        let is_released = !booked.is_standing() && booked.is_detached(&scope.name.hash);
+        let ids = booked.ids.iter().map(|id| &**id).chain(booked.uuid_hash);
+        Vec::from_iter(ids.filter(|_| !is_released).map(hash_key))
+    };
+    // A derived id shows only where a release that recorded no source booked the row.
+    let is_comparable =
+        |row: &RowLine, booked: &BookedLine| row.has_id() || booked.source.is_none_or(|it| it.name.is_none());
+    for is_detached in [false, true] {
+        claims.claim_lines(list_row_keys, list_booked_keys, |row, booked| {
+            booked.is_detached(&scope.name.hash) == is_detached
+                && is_comparable(row, booked)
+                && row.is_equal(booked)
+                && !is_charged_later(row, booked, depot)
+        });
+    }
+    for is_same_item in [true, false] {
+        let row_indexes = claims.claim_lines(list_row_keys, list_booked_keys, |row, booked| {
+            row.has_id() && booked.is_standing() && (!is_same_item || row.line.subject[1] == booked.line.subject[1])
+        });
+        row_indexes.into_iter().for_each(|index| claims.rows[index].is_changed = true);
+    }
+    // A basket or a convoy has gained a line.
+    let standing_entries = claims.iter_pairs().filter(|(row, booked)| row.has_id() && booked.is_standing());
+    let booked_ids = FxHashSet::from_iter(standing_entries.map(|(row, _)| row.entry).map(|entry| entry.id.as_str()));
+    for row in claims.rows.iter_mut().filter(|row| row.is_open() && booked_ids.contains(row.entry.id.as_str())) {
+        row.is_changed = true;
+    }
+    claims.rows.iter_mut().for_each(|row| row.has_used_id = row.is_changed);
+    // A file may have only the rejected rows of another.
+    let lines = claims.history.lines.iter().zip(&claims.is_claimed).filter(|(booked, is_claimed)| {
+        (**is_claimed || scope.has_id(booked))
+            && (booked.submission.state != SubmissionState::Rejected
+                || booked.source.is_some_and(|it| scope.name.is_shared_with(it)))
+    });
+    let sheets = Vec::from_iter(lines.filter_map(|(booked, _)| booked.sheet));
+    scope.sheets.extend(sheets);
+}
+
+/// Returns whether `row` is an issue of an earlier ration period, and an import charged `booked` to the present one.
+fn is_charged_later(row: &RowLine, booked: &BookedLine, depot: &DepotState) -> bool {
+    let period = depot.ration_periods.get(row.line.item).filter(|_| row.line.request.household.is_some());
+    booked.linked_line.is_none()
+        && booked.source.is_some_and(|source| !source.is_first_release())
+        && booked.line.date.is_none()
+        && row
+            .line
+            .date
+            .zip(period)
+            .is_some_and(|(date, period)| date < period.start && period.start <= booked.submission.submitted_on)
+}
+
+/// Pairs the rows without ids with the equal lines in `scope`.
+pub(super) fn compare_contents(claims: &mut Claims, scope: &Scope, depot: &DepotState) {
+    for is_standing in [true, false] {
+        claims.claim_equal_lines(
+            |row| !row.has_id(),
+            |booked| booked.is_standing() == is_standing && scope.contains(booked),
+            |row, booked| !is_charged_later(row, booked, depot),
+        );
+    }
+}
+
+/// Withdraws each claim on a reversed or rejected entry whose row is to be booked again: because the user says so, or
+/// because another line of that entry has changed.
+pub(super) fn release_void_entries(claims: &mut Claims, scope: &Scope, answers: &Answers) {
+    let void_lines = claims.iter_free_lines().filter(|booked| !booked.is_standing() && scope.contains(booked));
+    let changed_indexes = FxHashSet::from_iter(void_lines.map(|booked| booked.entry_index));
+    claims.release_rows(|row, booked| {
+        let is_new = answers.new_lines.contains(&row.entry.line);
+        booked.is_some_and(|booked| match booked.submission.state {
+            SubmissionState::Accepted => is_new && booked.linked_line.is_some(),
+            SubmissionState::Rejected if answers.retry_rejected => true,
+            _ => is_new || changed_indexes.contains(&booked.entry_index),
+        })
+    });
+    // People reverse a count in order to import it again after other rows.
+    for row in claims.rows.iter_mut().filter(|row| row.entry.is_count()) {
+        let booked = row.booked_index.map(|index| &claims.history.lines[index]);
+        row.is_matching |=
+            booked.is_some_and(|it| it.submission.state == SubmissionState::Reversed && it.linked_line.is_none());
+    }
+}
+
+/// Pairs the open rows with the lines from elsewhere that have their date, kind, item and party.
+pub(super) fn find_matching_lines(
+    claims: &mut Claims,
+    scope: &Scope,
+    previous_sheets: &BTreeSet<usize>,
+    depot: &DepotState,
+    answers: &Answers,
+) {
+    // A count with a cut-off has the same effect however often it is booked.
+    let is_row =
+        |row: &RowLine| !answers.new_lines.contains(&row.entry.line) && row.line.request.after_sequence.is_none();
+    let is_foreign = |booked: &BookedLine| {
+        let may_be_row = booked.source.is_some() || !booked.submission.has_random_id();
+        let is_candidate = match booked.submission.state {
+            SubmissionState::Accepted => true,
+            // The user may have reversed it after the import of another copy.
+            SubmissionState::Reversed => may_be_row && booked.detached_by.is_empty(),
+            _ => false,
+        };
+        is_candidate && !scope.contains(booked) && booked.sheet.is_none_or(|sheet| !previous_sheets.contains(&sheet))
+    };
+    let may_be_same_day = |row: &RowLine, booked: &BookedLine| {
+        if !booked.submission.is_live() || booked.submission.has_lost_id() {
+            return true;
+        }
+        let period = depot.ration_periods.get(row.line.item).filter(|_| row.line.request.household.is_some());
+        booked
+            .list_dates()
+            .any(|date| row.line.date.map_or(period.is_none_or(|it| it.start <= date), |own| own == date))
+    };
+    // Two ids name two events, unless one has left the file.
+    let lacks_id = |booked: &BookedLine| is_foreign(booked) && !booked.has_row_id;
+    let is_removed = |booked: &BookedLine| booked.is_standing() && scope.contains(booked);
+    let mut row_indexes = Vec::new();
+    // A pair with a row of another file makes the two files versions of each other, so it is the last resort.
+    for (has_id, has_source) in [(false, false), (true, false), (false, true), (true, true)] {
+        row_indexes.extend(claims.claim_equal_lines(
+            |row| is_row(row) && row.has_id() == has_id,
+            |booked| {
+                booked.source.is_some() == has_source
+                    && if has_id { lacks_id(booked) || is_removed(booked) } else { is_foreign(booked) }
+            },
+            may_be_same_day,
+        ));
+    }
+    // A spreadsheet drops the leading zeros of an id, and one waybill is one load.
+    let list_name_keys = |line: &Line, id: Option<&str>| {
+        let names = id.map(|id| id.trim_start_matches('0')).into_iter().chain(line.request.reference.as_deref());
+        Vec::from_iter(names.map(|name| hash_key((line.subject, name))))
+    };
+    row_indexes.extend(claims.claim_lines(
+        |row| if is_row(row) && row.has_id() { list_name_keys(&row.line, Some(&row.entry.id)) } else { Vec::new() },
+        |booked| {
+            if is_foreign(booked) && booked.is_standing() {
+                list_name_keys(&booked.line, booked.ids.first().map(|id| &**id))
+            } else {
+                Vec::new()
+            }
+        },
+        |row, booked| row.may_have_date(booked.line.date, booked),
+    ));
+    for has_id in [false, true] {
+        row_indexes.extend(claims.claim_lines(
+            |row| {
+                let key = hash_key((row.line.subject, row.line.date.unwrap_or(depot.date)));
+                // Another figure is another count, which replaces the first.
+                (is_row(row) && row.has_id() == has_id && !row.entry.is_count()).then_some(key)
+            },
+            |booked| {
+                let is_candidate = booked.is_standing() && if has_id { lacks_id(booked) } else { is_foreign(booked) };
+                Vec::from_iter(
+                    booked.list_dates().filter(|_| is_candidate).map(|date| hash_key((booked.line.subject, date))),
+                )
+            },
+            |row, booked| row.line.has_same_subject(&booked.line),
+        ));
+    }
+    for row_index in row_indexes {
+        let row = &mut claims.rows[row_index];
+        let is_equal = row.booked_index.is_some_and(|index| row.is_equal(&claims.history.lines[index]));
+        (row.is_matching, row.is_changed) = (true, !is_equal);
+    }
+}
+
+/// Pairs the open rows with the standing lines in `scope` from which they differ in one respect.
+pub(super) fn find_changed_lines(claims: &mut Claims, scope: &Scope, answers: &Answers) {
+    const FIELD_COUNT: usize = 5;
+    let create_key = |line: &Line, masked_index: usize, has_date: bool| {
+        let [kind, item, party] = line.subject;
+        let mut fields: [u64; FIELD_COUNT] =
+            [hash_key(line.get_base_units()), hash_key(line.date.filter(|_| has_date)), item, party, kind];
+        fields[masked_index] = 0;
+        hash_key(fields)
+    };
+    // Lines that belong together by their ids are paired already, except the cells of one tally row.
+    let row_ids: FxHashMap<_, _> = (claims.rows.iter().filter(|row| row.has_id() && scope.file.is_tally))
+        .filter_map(|row| Some((row.entry.line, row.entry.id.strip_suffix(row.line.item)?)))
+        .collect();
+    let is_same_row = |row: &RowLine, booked: &BookedLine| {
+        row_ids.get(&row.entry.line).is_some_and(|row_id| booked.ids.iter().any(|id| id.starts_with(row_id)))
+    };
+    for (has_date, masked_index) in
+        [true, false].into_iter().flat_map(|it| (0..FIELD_COUNT).map(move |index| (it, index)))
+    {
+        let row_indexes = claims.claim_lines(
+            |row| {
+                let is_row = (!row.has_id() || scope.file.is_tally) && !answers.new_lines.contains(&row.entry.line);
+                is_row.then(|| create_key(&row.line, masked_index, has_date))
+            },
+            |booked| {
+                let is_comparable = has_date || booked.line.date.is_none() || !scope.file.has_date_column;
+                (booked.is_standing() && is_comparable && scope.contains(booked))
+                    .then(|| create_key(&booked.line, masked_index, has_date))
+            },
+            |row, booked| !row.has_id() || is_same_row(row, booked),
+        );
+        row_indexes.into_iter().for_each(|index| claims.rows[index].is_changed = true);
+    }
+}

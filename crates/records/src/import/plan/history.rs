@@ -1,0 +1,235 @@
+//! The lines of the depot's entries, with what the sources and the notes say about each.
+
+use std::{borrow::Cow, ops::Range};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use slotledger_ledger::{Date, EntryKind};
+
+use super::{
+    line::Line,
+    note::{EntryKey, ImportNote, Link},
+    source::RowSource,
+    submission::{Submission, SubmissionState},
+};
+
+pub(crate) struct BookedLine<'a> {
+    pub line: Line<'a>,
+    pub submission: &'a Submission,
+    /// The index of `submission`.
+    pub entry_index: usize,
+    /// The last row that booked the line or was taken for it.
+    pub source: Option<&'a RowSource>,
+    /// The content of a row that was taken for it.
+    pub linked_line: Option<Line<'a>>,
+    /// The ids of the entry and of those rows.
+    pub ids: Vec<Cow<'a, str>>,
+    /// Whether a file gave it one of `ids`.
+    pub has_row_id: bool,
+    pub content_hash: Option<&'a str>,
+    pub uuid_hash: Option<&'a str>,
+    /// The names of the sources that need no row for it.
+    pub detached_by: Vec<&'a str>,
+    /// The index of its sheet, which is a file with all its versions.
+    pub sheet: Option<usize>,
+}
+
+pub(crate) struct History<'a> {
+    pub submissions: &'a [Submission],
+    /// Oldest first.
+    pub notes: &'a [ImportNote],
+    /// Oldest first.
+    pub lines: Vec<BookedLine<'a>>,
+    /// For each submission, the indexes of its lines. An entry that an import has corrected has none.
+    pub line_ranges: Vec<Range<usize>>,
+    /// The sheet of each [`RowSource::file`].
+    pub sheets_by_version: FxHashMap<&'a str, usize>,
+}
+
+impl<'a> BookedLine<'a> {
+    pub fn is_standing(&self) -> bool {
+        self.submission.state == SubmissionState::Accepted
+    }
+
+    /// Returns the contents that a row can have to stand for it. A row that differs is booked once the entry is reversed.
+    pub fn iter_forms(&self) -> impl Iterator<Item = &Line<'a>> {
+        [&self.line].into_iter().chain(self.linked_line.iter().filter(|_| self.is_standing()))
+    }
+
+    /// Returns whether the source `name` needs no row for it. Another source's answer does not bind the line's own.
+    pub fn is_detached(&self, name: &str) -> bool {
+        let is_own = self.source.is_some_and(|source| source.name.as_deref() == Some(name));
+        if is_own { self.detached_by.contains(&name) } else { !self.detached_by.is_empty() }
+    }
+
+    /// Returns the stated date, or else the dates on which it may have been submitted.
+    pub fn list_dates(&self) -> impl Iterator<Item = Date> + use<> {
+        let Submission { submitted_on, date, .. } = *self.submission;
+        let [first, last] = self.line.date.map_or([submitted_on, date], |date| [date; 2]);
+        (first.to_epoch_days()..=last.to_epoch_days()).map(Date::from_epoch_days)
+    }
+
+    /// Records that the row `id` of `source` booked the line. `first_item` is that of the entry's first line.
+    fn add_row(&mut self, id: &'a str, source: &'a RowSource, first_item: &str) {
+        let id = source.id.as_deref().unwrap_or(id.trim_end_matches('~'));
+        match source.lines.get(self.line.index) {
+            // The id of a tally row's cell ends with its item.
+            Some((content_hash, uuid_hash)) => {
+                let row_id = id.strip_suffix(first_item).filter(|_| !source.is_derived);
+                self.ids.extend(row_id.map(|row_id| format!("{row_id}{}", self.line.item).into()));
+                (self.content_hash, self.uuid_hash) = (Some(content_hash.as_str()), uuid_hash.as_deref());
+            }
+            None => {
+                self.ids.push(id.into());
+                (self.content_hash, self.uuid_hash) =
+                    (source.content.as_deref(), source.uuid.as_deref().or(self.uuid_hash));
+            }
+        }
+        self.source = Some(source);
+        self.has_row_id |= !source.is_derived;
+    }
+}
+
+impl<'a> History<'a> {
+    pub fn new(submissions: &'a [Submission], notes: &'a [ImportNote]) -> Self {
+        let is_correction = |submission: &Submission| submission.source.as_ref().is_some_and(|it| it.is_correction);
+        let corrections = submissions.iter().filter(|it| is_correction(it) && it.state == SubmissionState::Accepted);
+        let corrected_sequences = FxHashSet::from_iter(corrections.map(|it| it.request.target_sequence));
+        let mut history = Self {
+            submissions,
+            notes,
+            lines: Vec::new(),
+            line_ranges: Vec::new(),
+            sheets_by_version: FxHashMap::default(),
+        };
+        for (entry_index, submission) in submissions.iter().enumerate() {
+            let start = history.lines.len();
+            let is_omitted = submission.state == SubmissionState::Unknown
+                || matches!(
+                    submission.request.kind,
+                    EntryKind::Admin
+                        | EntryKind::Calendar
+                        | EntryKind::Boot
+                        | EntryKind::Flag
+                        | EntryKind::CorrectExpiry
+                )
+                || is_correction(submission)
+                || corrected_sequences.contains(&submission.sequence);
+            if !is_omitted {
+                history.append_lines(entry_index);
+            }
+            history.line_ranges.push(start..history.lines.len());
+        }
+        history.apply_notes();
+        history.assign_sheets();
+        history
+    }
+
+    fn append_lines(&mut self, entry_index: usize) {
+        let submission = &self.submissions[entry_index];
+        let lines = Line::split_request(&submission.request, submission.get_stated_date());
+        let first_item = lines[0].item;
+        for line in lines {
+            let mut booked = BookedLine {
+                line,
+                submission,
+                entry_index,
+                source: None,
+                linked_line: None,
+                ids: Vec::new(),
+                has_row_id: false,
+                content_hash: None,
+                uuid_hash: None,
+                detached_by: Vec::new(),
+                sheet: None,
+            };
+            match &submission.source {
+                Some(source) => booked.add_row(&submission.id, source, first_item),
+                None if submission.has_lost_id() => {}
+                None => booked.ids.push(submission.id.trim_end_matches('~').into()),
+            }
+            self.lines.push(booked);
+        }
+    }
+
+    fn apply_notes(&mut self) {
+        let (submissions, notes) = (self.submissions, self.notes);
+        let indexes_by_id: FxHashMap<_, _> = submissions.iter().map(|it| it.id.as_str()).zip(0..).collect();
+        let indexes_by_sequence: FxHashMap<_, _> = submissions.iter().map(|it| it.sequence).zip(0..).collect();
+        let find_entry = |EntryKey { entry_id, sequence }: &EntryKey| -> Option<usize> {
+            let index = *sequence
+                .map_or_else(|| indexes_by_id.get(entry_id.as_str()), |_| indexes_by_sequence.get(sequence))?;
+            (submissions[index].has_lost_id() || submissions[index].id == *entry_id).then_some(index)
+        };
+        for link in
+            notes.iter().flat_map(|note| note.booked_rows.iter()).chain(notes.iter().flat_map(|note| &note.links))
+        {
+            if let Some(entry_index) = find_entry(&link.entry) {
+                self.apply_link(link, entry_index);
+            }
+        }
+        for note in notes {
+            let name = note.source.name.as_deref().unwrap_or_default();
+            for (keys, is_detached) in [(&note.detached, true), (&note.attached, false)] {
+                for (entry, line_index) in keys {
+                    let Some(index) = find_entry(entry).and_then(|it| self.line_ranges[it].clone().nth(*line_index))
+                    else {
+                        continue;
+                    };
+                    let names = &mut self.lines[index].detached_by;
+                    if is_detached { names.push(name) } else { names.clear() }
+                }
+            }
+        }
+    }
+
+    fn apply_link(&mut self, Link { line_index, id, source, request, .. }: &'a Link, entry_index: usize) {
+        let lines = &mut self.lines[self.line_ranges[entry_index].clone()];
+        let Some(first_item) = lines.first().map(|booked| booked.line.item) else { return };
+        let Some(request) = request else {
+            for booked in lines.iter_mut().filter(|booked| booked.source.is_none()) {
+                booked.add_row(id, source, first_item);
+                booked.line.date = booked.line.date.or(source.date);
+            }
+            return;
+        };
+        for row_line in Line::split_request(request, source.date) {
+            // The node and the host may both have a link of release 0.3.0, which names no line.
+            let is_linked = |booked: &BookedLine| booked.ids.iter().any(|other| other == id.trim_end_matches('~'));
+            let candidates = lines.iter().filter(|booked| booked.line.subject[1] == row_line.subject[1]);
+            let best_line = candidates.min_by_key(|booked| (!is_linked(booked), booked.linked_line.is_some()));
+            if let Some(booked) = line_index.or(best_line.map(|it| it.line.index)).and_then(|it| lines.get_mut(it)) {
+                booked.add_row(id, source, first_item);
+                booked.linked_line = Some(row_line);
+            }
+        }
+    }
+
+    /// Iterates over the sources of all entries, links and notes.
+    pub fn iter_sources(&self) -> impl Iterator<Item = &'a RowSource> + use<'a> {
+        let links = self.notes.iter().flat_map(|note| note.booked_rows.iter().chain(&note.links));
+        (self.submissions.iter().flat_map(|submission| &submission.source))
+            .chain(links.map(|link| &link.source))
+            .chain(self.notes.iter().map(|note| &note.source))
+    }
+
+    /// Two versions are of one sheet if one names the other as a parent, or both are connected to a third.
+    fn assign_sheets(&mut self) {
+        let mut neighbours = FxHashMap::<&str, FxHashSet<&str>>::default();
+        for source in self.iter_sources() {
+            neighbours.entry(&source.file).or_default().extend(source.parents.iter().map(String::as_str));
+            for parent in &source.parents {
+                neighbours.entry(parent).or_default().insert(&source.file);
+            }
+        }
+        for (sheet, source) in self.iter_sources().enumerate() {
+            let mut queue = vec![source.file.as_str()];
+            while let Some(version) = queue.pop() {
+                self.sheets_by_version.entry(version).or_insert(sheet);
+                queue.extend(neighbours.remove(version).into_iter().flatten());
+            }
+        }
+        for booked in &mut self.lines {
+            booked.sheet = booked.source.map(|source| self.sheets_by_version[source.file.as_str()]);
+        }
+    }
+}

@@ -1,0 +1,336 @@
+//! Compares a file with the depot's entries, and decides what to submit and what to ask.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+use slotledger_ledger::{Catalog, EntryKind, Question};
+
+use super::{
+    checks::{check_new_rows, has_equal_entry_across_count},
+    claims::{Claims, RowLine},
+    comparison::{Scope, compare_contents, compare_ids, find_changed_lines, find_matching_lines, release_void_entries},
+    history::{BookedLine, History},
+    note::{EntryKey, ImportNote, Link},
+    questions::{
+        ask_about_changed_rows, ask_about_matching_rows, ask_about_unmatched_entries, describe_entries, describe_pairs,
+        list_unmatched_lines,
+    },
+    sheets::choose_sheets,
+    source::SourceName,
+    steps::{Step, StepBuilder, extract_line},
+    submission::{Submission, SubmissionState},
+};
+use crate::import::{
+    answers::{Answers, ChangedRows, MatchingRows, SourceKind, UnmatchedEntries},
+    map::{
+        identity::{FileIdentity, ImportedEntry},
+        options::DepotState,
+    },
+    messages::Messages,
+    read::date::TimeOfDay,
+};
+
+/// The line of a message that concerns the whole file.
+const FIRST_LINE: u64 = 1;
+
+/// What a plan is made of.
+#[derive(Clone, Copy)]
+pub struct PlanInput<'a> {
+    /// The file's entries.
+    pub entries: &'a [ImportedEntry],
+    /// The file.
+    pub file: &'a FileIdentity,
+    /// The name of its source.
+    pub source: &'a str,
+    /// All of the depot's entries, oldest first.
+    pub submissions: &'a [Submission],
+    /// The notes of earlier imports, oldest first.
+    pub notes: &'a [ImportNote],
+    /// The ledger's catalog.
+    pub catalog: &'a Catalog,
+    /// The submitting depot.
+    pub depot: &'a DepotState,
+    /// What the user has stated so far.
+    pub answers: &'a Answers,
+}
+
+/// A row for which an earlier entry stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeptRow {
+    /// The row's line.
+    pub line: u64,
+    /// The index of the entry in [`PlanInput::submissions`].
+    pub entry_index: usize,
+    pub(crate) time: Option<TimeOfDay>,
+    /// Whether no question concerns the row.
+    pub is_unchanged: bool,
+}
+
+/// The differences between a file and the ledger, each in words.
+#[derive(Clone, Debug, Default)]
+pub struct Differences {
+    /// The rows that may be entries from elsewhere.
+    pub matching: Vec<String>,
+    /// The rows that differ from their entries.
+    pub changed: Vec<String>,
+    /// The entries that have lost their row.
+    pub removed: Vec<String>,
+    /// The entries without a recorded source that may have lost their row.
+    pub unmatched: Vec<String>,
+}
+
+/// The result of [`plan_import`].
+#[derive(Debug, Default)]
+pub struct Plan {
+    /// The first open question. Nothing may be submitted until there is none.
+    pub question: Option<Question>,
+    /// Nothing may be submitted if there is an error.
+    pub messages: Messages,
+    /// The entries to submit, in order.
+    pub steps: Vec<Step>,
+    /// In line order.
+    pub kept_rows: Vec<KeptRow>,
+    /// What the questions are about.
+    pub differences: Differences,
+    /// What the node must store before the first submission.
+    pub note: ImportNote,
+    /// The indexes of the submissions that the steps reverse.
+    pub(crate) reversed_indexes: Vec<usize>,
+    /// The indexes of the submissions that the user has reversed, and that a new row may replace.
+    pub(crate) replaced_indexes: Vec<usize>,
+}
+
+/// Plans an import. A question or an error in the result means that nothing may be submitted.
+pub fn plan_import(input: PlanInput) -> Plan {
+    let PlanInput { file, catalog, depot, answers, .. } = input;
+    let name = &SourceName::new(input.source);
+    let mut claims = Claims::new(input.entries, History::new(input.submissions, input.notes));
+    let choice = choose_sheets(&claims, file, name, answers);
+    let mut plan = Plan { question: choice.question, ..Plan::default() };
+    let mut scope = Scope { file, name, sheets: choice.sheets };
+    compare_ids(&mut claims, &mut scope, depot);
+    let compare_versions = |claims: &mut Claims, scope: &Scope| {
+        claims.rows.iter_mut().for_each(|row| row.line.date = row.entry.date.filter(|_| !choice.ignores_dates));
+        compare_contents(claims, scope, depot);
+        claims.rows.iter_mut().for_each(|row| row.line.date = row.entry.date);
+        release_void_entries(claims, scope, answers);
+    };
+    compare_versions(&mut claims, &scope);
+
+    find_matching_lines(&mut claims, &scope, &choice.previous_sheets, depot, answers);
+    plan.differences.matching = describe_pairs(&claims, |row| row.is_matching, "may be", catalog);
+    if answers.matching_rows == Some(MatchingRows::Book) {
+        claims.release_rows(|row, _| row.is_matching);
+    } else if !plan.differences.matching.is_empty() {
+        if answers.matching_rows.is_none() {
+            plan.question.get_or_insert_with(|| ask_about_matching_rows(&plan.differences.matching));
+        }
+        let sheets =
+            Vec::from_iter(claims.iter_pairs().filter(|(row, _)| row.is_matching).filter_map(|(_, it)| it.sheet));
+        scope.sheets.extend(sheets);
+        compare_versions(&mut claims, &scope);
+    }
+
+    find_changed_lines(&mut claims, &scope, answers);
+    let builder = StepBuilder::new(file, name, input.submissions);
+    plan.note =
+        ImportNote { source: builder.create_file_source(), source_kind: choice.new_kind, ..ImportNote::default() };
+    settle_unmatched_entries(&claims, &scope, input, &mut plan);
+    settle_changed_rows(&mut claims, &scope, input, &mut plan);
+    check_new_rows(&claims, depot, catalog, answers, &mut plan.messages);
+    plan.steps = builder.create_row_steps(&Vec::from_iter(claims.rows.iter().filter(|row| row.is_open())));
+    insert_reversals(&mut plan, &builder, input.submissions);
+    record_pairs(&claims, &scope, &builder, catalog, &mut plan);
+    plan.messages.sort_by_line();
+    plan
+}
+
+fn settle_unmatched_entries(claims: &Claims, scope: &Scope, input: PlanInput, plan: &mut Plan) {
+    let lines = list_unmatched_lines(claims, scope, input.answers.source_kind == Some(SourceKind::Correction));
+    plan.differences.unmatched = describe_entries(&lines, input.catalog);
+    match input.answers.unmatched_entries {
+        _ if lines.is_empty() => {}
+        None => drop(plan.question.get_or_insert_with(|| ask_about_unmatched_entries(&plan.differences.unmatched))),
+        Some(UnmatchedEntries::Keep) => {
+            plan.note.checked_sequence = lines.iter().filter_map(|it| it.submission.sequence).max()
+        }
+        Some(UnmatchedEntries::Stop) => {
+            plan.messages.add_error(FIRST_LINE, "reverse the entries of removed or corrected rows, and import again")
+        }
+    }
+}
+
+fn settle_changed_rows(claims: &mut Claims, scope: &Scope, input: PlanInput, plan: &mut Plan) {
+    let removed_lines =
+        Vec::from_iter(claims.iter_free_lines().filter(|booked| booked.is_standing() && scope.contains(booked)));
+    plan.differences.changed = describe_pairs(claims, |row| row.is_changed, "differs from", input.catalog);
+    plan.differences.removed = describe_entries(&removed_lines, input.catalog);
+    let has_used_id = |row: &&RowLine| row.has_used_id;
+    match input.answers.changed_rows {
+        _ if plan.differences.changed.is_empty() && removed_lines.is_empty() => {}
+        None => {
+            let removals =
+                plan.differences.removed.iter().map(|entry| format!("{entry} has no row, or a cancelled one"));
+            let descriptions = Vec::from_iter(plan.differences.changed.iter().cloned().chain(removals));
+            plan.question.get_or_insert_with(|| {
+                ask_about_changed_rows(&descriptions, claims.rows.iter().any(|row| has_used_id(&row)))
+            });
+        }
+        Some(ChangedRows::Reverse) => {
+            let changed_ids = BTreeSet::from_iter(claims.rows.iter().filter(has_used_id).map(|row| &row.entry.id));
+            let pairs = claims.iter_pairs().filter(|(row, booked)| {
+                booked.is_standing() && (row.is_changed || changed_ids.contains(&row.entry.id))
+            });
+            let entry_indexes =
+                BTreeSet::from_iter(pairs.map(|(_, booked)| booked).chain(removed_lines).map(|it| it.entry_index));
+            for &entry_index in &entry_indexes {
+                let History { submissions, lines, line_ranges, .. } = &claims.history;
+                let is_foreign = |index: usize| !claims.is_claimed[index] && !scope.contains(&lines[index]);
+                let cause = match submissions[entry_index].sequence {
+                    None => "is not committed yet; import again when it is",
+                    _ if line_ranges[entry_index].clone().any(is_foreign) => {
+                        "also has goods that are not of this file; correct it by hand"
+                    }
+                    _ if has_equal_entry_across_count(claims, entry_index) => {
+                        "equals the entry of another row on the other side of a count; reverse the wrong one by hand"
+                    }
+                    _ => continue,
+                };
+                plan.messages
+                    .add_error(FIRST_LINE, format!("{} {cause}", submissions[entry_index].describe(input.catalog)));
+            }
+            // Each row of a reversed entry is booked again, also an unchanged line of a basket.
+            claims.release_rows(|row, booked| {
+                row.is_changed || booked.is_some_and(|it| entry_indexes.contains(&it.entry_index))
+            });
+            for &entry_index in &entry_indexes {
+                claims.is_claimed[claims.history.line_ranges[entry_index].clone()].fill(true);
+            }
+            plan.reversed_indexes = entry_indexes.into_iter().collect();
+        }
+        Some(ChangedRows::Skip) => {
+            for row in claims.rows.iter().filter(|row| row.is_changed) {
+                plan.messages
+                    .add_notice(row.entry.line, "ignored: the row differs from its entry, which stays as it is");
+            }
+        }
+        Some(ChangedRows::Book) => {
+            for row in claims.rows.iter().filter(has_used_id) {
+                let remedy = "give a new event another id, or pass --id-prefix if all rows are new";
+                plan.messages
+                    .add_error(row.entry.line, format!("id {:?} was used with other content; {remedy}", row.entry.id));
+            }
+            claims.release_rows(|row, _| row.is_changed);
+        }
+    }
+}
+
+/// Lists the kept rows, and notes what a later import could not find out again.
+fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, catalog: &Catalog, plan: &mut Plan) {
+    let get_key = |booked: &BookedLine| (EntryKey::from(booked.submission), booked.line.index);
+    for (row, booked) in claims.iter_pairs() {
+        plan.kept_rows.push(KeptRow {
+            line: row.entry.line,
+            entry_index: booked.entry_index,
+            time: row.entry.time,
+            is_unchanged: !row.is_matching && !row.is_changed,
+        });
+        if booked.submission.state == SubmissionState::Reversed {
+            let entry = booked.submission.describe(catalog);
+            let advice = format!("--new-lines {} books it again", row.entry.line);
+            plan.messages.add_notice(row.entry.line, format!("ignored: the row is {entry}; {advice}"));
+        }
+        let is_recognizable = booked.source.is_some_and(|source| source.name.is_some())
+            && !row.is_changed
+            && !(row.is_matching && (row.has_id() || !booked.is_standing()));
+        if !is_recognizable {
+            plan.note.links.push(Link {
+                entry: booked.submission.into(),
+                line_index: Some(booked.line.index),
+                id: row.entry.get_submission_id(),
+                source: builder.create_row_source(row.entry),
+                request: Some(extract_line(&row.line)),
+            });
+        }
+        plan.note.attached.extend(booked.is_detached(&scope.name.hash).then(|| get_key(booked)));
+    }
+    plan.kept_rows.dedup_by(|row, first| {
+        let is_same = (row.line, row.entry_index) == (first.line, first.entry_index);
+        first.is_unchanged &= !is_same || row.is_unchanged;
+        is_same
+    });
+    plan.note.detached = claims.iter_free_lines().filter(|booked| scope.contains(booked)).map(get_key).collect();
+    let reversed_lines = claims.iter_free_lines().filter(|booked| booked.submission.state == SubmissionState::Reversed);
+    let replaced_lines = reversed_lines
+        .filter(|booked| scope.contains(booked) || booked.source.is_none() && !booked.submission.has_random_id());
+    plan.replaced_indexes = replaced_lines.map(|booked| booked.entry_index).collect();
+    let mut parents = FxHashMap::default();
+    let own_sheet = claims.history.sheets_by_version.get(scope.file.hash.as_str());
+    for (version, sheet) in
+        claims.history.sheets_by_version.iter().filter(|(_, it)| scope.sheets.contains(it) && Some(*it) != own_sheet)
+    {
+        parents.entry(sheet).and_modify(|first: &mut &str| *first = (*first).min(version)).or_insert(*version);
+    }
+    plan.note.source.parents = parents.into_values().map(str::to_owned).collect();
+    plan.note.source.parents.sort();
+}
+
+/// Goods may have been issued from a wrong receipt, so its reversal follows the rows, unless one corrects its lot's expiry.
+fn insert_reversals(plan: &mut Plan, builder: &StepBuilder, submissions: &[Submission]) {
+    let is_deferred = |Submission { request, .. }: &&Submission| {
+        let corrects_expiry = |step: &Step| {
+            request.lot.is_some() && step.request.lot == request.lot && step.request.expires_on != request.expires_on
+        };
+        request.kind == EntryKind::Receive
+            && !plan.steps.iter().filter(|step| step.request.kind == EntryKind::Receive).any(corrects_expiry)
+    };
+    let (last_entries, first_entries): (Vec<_>, Vec<_>) =
+        plan.reversed_indexes.iter().rev().map(|&index| &submissions[index]).partition(is_deferred);
+    let create_steps = |entries: Vec<&Submission>| {
+        Vec::from_iter(entries.into_iter().filter_map(|it| Some(builder.create_reversal(it.sequence?))))
+    };
+    plan.steps = [create_steps(first_entries), std::mem::take(&mut plan.steps), create_steps(last_entries)].concat();
+}
+
+impl Plan {
+    /// Returns what the host must keep of the import, given the sequence number of each step that was applied. Unless one of
+    /// `host_notes` is of this file, that includes the rows that another host or an interrupted run has booked from it.
+    pub fn create_host_note(
+        &self,
+        submissions: &[Submission],
+        sequences: &[Option<u64>],
+        host_notes: &[ImportNote],
+    ) -> Option<ImportNote> {
+        let mut note = self.note.clone();
+        let create_link = |id: &str, sequence, source| Link {
+            entry: EntryKey { entry_id: id.to_owned(), sequence },
+            line_index: None,
+            id: id.to_owned(),
+            source,
+            request: None,
+        };
+        let applied_steps =
+            self.steps.iter().zip(sequences).filter(|(step, sequence)| step.line.is_some() && sequence.is_some());
+        note.booked_rows
+            .extend(applied_steps.map(|(step, sequence)| create_link(&step.id, *sequence, step.source.clone())));
+        let has_note = host_notes.iter().any(|other| other.get_version() == note.get_version());
+        for submission in self.kept_rows.iter().filter(|_| !has_note).map(|row| &submissions[row.entry_index]) {
+            let source = submission
+                .source
+                .clone()
+                .filter(|source| source.file == note.source.file && submission.sequence.is_some());
+            note.booked_rows.extend(source.map(|source| create_link(&submission.id, submission.sequence, source)));
+        }
+        // The entries that the import has reversed need no row if the node loses the sources of the reversals.
+        for submission in self
+            .reversed_indexes
+            .iter()
+            .map(|&index| &submissions[index])
+            .filter(|_| sequences.iter().all(Option::is_some))
+        {
+            let line_count = submission.request.lines.as_ref().map_or(1, Vec::len);
+            note.detached.extend((0..line_count).map(|line_index| (submission.into(), line_index)));
+        }
+        note.has_content().then_some(note)
+    }
+}

@@ -1,0 +1,102 @@
+//! What a node knows of the entries that it received earlier.
+
+use slotledger_ledger::{Catalog, Date, EntryKind, EntryRequest, OccurredOn};
+
+use super::source::RowSource;
+
+/// The progress of a [`Submission`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SubmissionState {
+    /// The entry is pending or applied.
+    Accepted,
+    /// The entry was applied, and a later one undid it.
+    Reversed,
+    /// The entry changed nothing.
+    Rejected,
+    /// The node refused the entry, because it cannot tell whether an equal one in the ledger is the same.
+    Unknown,
+}
+
+/// An entry that the node received earlier.
+#[derive(Clone, Debug)]
+pub struct Submission {
+    /// Its id; empty if the node lost it with a disk.
+    pub id: String,
+    /// Its content, in base units.
+    pub request: EntryRequest,
+    /// Its row, if it is known to be imported.
+    pub source: Option<RowSource>,
+    /// Its progress.
+    pub state: SubmissionState,
+    /// The date on which it was booked.
+    pub date: Date,
+    /// The earliest date on which it may have been submitted. It precedes `date` if the entry waited through a stall.
+    pub submitted_on: Date,
+    /// Its number at the depot, once it is committed.
+    pub sequence: Option<u64>,
+    /// The time of submission on the node's clock, in minutes since the valley's midnight, if that clock showed `date`.
+    pub submitted_minutes: Option<u16>,
+}
+
+impl Submission {
+    /// Returns whether the node lost the id, and with it the source.
+    pub fn has_lost_id(&self) -> bool {
+        self.id.is_empty()
+    }
+
+    /// Returns whether the console or `submit` drew the id at random, so that no file can have it.
+    pub(crate) fn has_random_id(&self) -> bool {
+        let is_hexadecimal =
+            |text: &str, length| text.len() == length && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        // An id may start with its depot, as in `@3-`.
+        let name =
+            self.id.strip_prefix('@').and_then(|id| id.split_once('-')).map_or(self.id.as_str(), |(_, name)| name);
+        let is_random =
+            name.strip_prefix("console-").is_some_and(|digits| is_hexadecimal(digits, 32)) || is_hexadecimal(name, 16);
+        is_random && self.source.is_none()
+    }
+
+    /// Returns the date of the event, if the entry or its row stated one.
+    pub fn get_stated_date(&self) -> Option<Date> {
+        let EntryRequest { issued_on, occurred_on, counted_on, .. } = self.request;
+        issued_on
+            .or(occurred_on.and_then(OccurredOn::to_date))
+            .or(counted_on)
+            .or(self.source.as_ref().and_then(|it| it.date))
+    }
+
+    /// Returns whether the event took place when the entry was submitted.
+    pub(crate) fn is_live(&self) -> bool {
+        let is_scan = matches!(self.request.kind, EntryKind::Issue | EntryKind::Basket) && self.source.is_none();
+        self.request.occurred_on.map_or(is_scan, |occurred_on| occurred_on == OccurredOn::Now)
+    }
+
+    /// Returns text such as `entry 12 of 2027-02-10 (issue, 5 kg of rice, card 17)`.
+    pub fn describe(&self, catalog: &Catalog) -> String {
+        let name = self.sequence.map_or("a pending entry".to_owned(), |sequence| format!("entry {sequence}"));
+        let name = if self.state == SubmissionState::Reversed { format!("the reversed {name}") } else { name };
+        format!(
+            "{name} of {} ({})",
+            self.get_stated_date().unwrap_or(self.date),
+            describe_request(&self.request, catalog)
+        )
+    }
+}
+
+/// Returns text such as `issue, 5 kg of rice, card 17`.
+pub(crate) fn describe_request(request: &EntryRequest, catalog: &Catalog) -> String {
+    let lines = request.lines.iter().flatten().map(|line| (&line.item, &line.quantity));
+    let goods = lines.chain(request.item.iter().zip(&request.quantity)).filter_map(|(code, quantity)| {
+        let item = catalog.get_item(catalog.find_item(code)?)?;
+        Some(format!("{} of {code}", item.format_quantity(quantity.to_base_units(item).ok()?)))
+    });
+    let parties = [
+        request.lot.as_ref().map(|lot| format!("lot {lot}")),
+        request.household.map(|card| format!("card {card}")),
+        request.recipient.clone(),
+        request.supplier.clone(),
+        request.counterparty.map(|depot| catalog.get_depot_name(depot)),
+        request.reference.clone(),
+    ];
+    Vec::from_iter([request.kind.to_string()].into_iter().chain(goods).chain(parties.into_iter().flatten())).join(", ")
+}

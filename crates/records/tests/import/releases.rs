@@ -1,0 +1,60 @@
+//! The rows and notes that earlier releases imported are recognized.
+
+use serde_json::{Value, json};
+
+use crate::node::Node;
+
+/// Files, each with the entries and notes that the executable of a release made of it.
+const RECORDS: &str = include_str!("released_imports.json");
+
+/// Returns the node after `record`'s import, on 2027-02-11.
+fn replay_import(record: &Value) -> Node {
+    let mut node = Node::new().rename_file(record["name"].as_str().unwrap());
+    for entry in record["entries"].as_array().unwrap() {
+        // The recording node had entries of its own, and a note names its entry by number.
+        while (node.submissions.len() as u64) < entry["sequence"].as_u64().unwrap_or(0) {
+            node.type_entry(json!({"kind": "receive", "item": "paracetamol", "quantity": 1}));
+        }
+        node.type_entry_with_id(entry["id"].as_str().unwrap(), entry["source"].as_str(), entry["entry"].clone());
+    }
+    node.node_notes.extend(record["notes"].as_array().unwrap().iter().map(|text| text.as_str().unwrap().to_owned()));
+    node.set_date(node.get_date().add_days(1));
+    node
+}
+
+#[test]
+fn a_file_of_an_earlier_release_books_nothing_again_and_a_removed_row_is_noticed() {
+    let records: Vec<Value> = serde_json::from_str(RECORDS).unwrap();
+    assert!(records.len() > 20);
+    for record in records {
+        let (node, file) = (replay_import(&record), record["file"].as_str().unwrap());
+        node.clone().assert_booked(file, "", &[]);
+        let (shorter_file, _) = file.trim_end().rsplit_once('\n').unwrap();
+        let stop = node
+            .clone()
+            .import_file(shorter_file, "--source-kind log --matching-rows skip")
+            .map(|plan| plan.steps)
+            .expect_err(file);
+        assert!(
+            format!("{stop:?}").contains(&format!("entry {} of", node.submissions.len() - 1)),
+            "{stop:?} for {record}"
+        );
+    }
+}
+
+#[test]
+fn a_file_whose_units_or_bins_the_first_release_ignored_is_not_booked_again() {
+    for (kind, file) in [
+        ("receive", "kind,item,quantity,UoM\nreceive,rice,3,bags\n"),
+        ("count", "item,bin,counted\nrice,A,3\nrice,B,70\n"),
+    ] {
+        let mut node = Node::new();
+        let mut request = json!({"kind": kind, "item": "rice", "quantity": 3});
+        if kind == "count" {
+            request["has_unbooked_documents"] = false.into();
+        }
+        node.type_entry_with_id("import-0123456789abcdef/1", None, request);
+        node.set_date("2027-02-11");
+        node.assert_asked(file, "", "unmatched_entries", "entry 0 ");
+    }
+}
