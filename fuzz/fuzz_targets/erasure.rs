@@ -3,7 +3,7 @@
 #![no_main]
 
 use rand::SeedableRng;
-use slotledger_consensus::erasure::{Decoder, Encoder};
+use slotledger_consensus::dissemination::erasure::{Decoder, Encoder};
 use slotledger_consensus::wire::{ObjectKind, SYMBOL_INDEX_COUNT};
 use slotledger_crypto::NodeSet;
 

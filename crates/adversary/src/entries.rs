@@ -4,7 +4,9 @@ use rand::Rng;
 use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN, PairKey};
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::get_batch_message;
-use slotledger_consensus::wire::{APPEAL_HEADER_BYTES, Appeal, Frame, HashPrefix, Report, SizeClass};
+use slotledger_consensus::wire::{
+    Frame, HashPrefix, Report, SizeClass, UNSCHEDULED_BATCH_HEADER_BYTES, UnscheduledBatch,
+};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Batch, EncodedEntry, Entry, Line};
 use slotledger_row_codec::RowModel;
@@ -23,15 +25,15 @@ pub fn create_random_receipts(row_bytes: usize, rng: &mut impl Rng) -> Vec<Encod
     (0..row_bytes.div_ceil(2)).map(|_| create_receipt(rng.random_range(1..1 << 17))).collect()
 }
 
-/// Returns an appeal with this depot's signature on a receipt of `quantity`.
-pub fn create_appeal(context: &Context, report: Report, quantity: u64) -> Frame {
+/// Returns an unscheduled batch with this depot's signature on a receipt of `quantity`.
+pub fn create_unscheduled_batch(context: &Context, report: Report, quantity: u64) -> Frame {
     let (ledger, batch) =
         (context.node.chain().ledger(), Batch { depot: context.index, entries: vec![create_receipt(quantity)] });
-    let max_bytes = context.node.timing().get_owner_body_bytes() - APPEAL_HEADER_BYTES;
+    let max_bytes = context.node.timing().get_owner_body_bytes() - UNSCHEDULED_BATCH_HEADER_BYTES;
     let (first_sequence, (_, rows)) =
         (ledger.get_next_sequence(context.index), RowModel::new().encode_prefix(&batch.entries, max_bytes));
     let signature = context.coalition.sign(&get_batch_message(&ledger.chain_id(), &batch, first_sequence, None));
-    Frame::Appeal(report, Appeal { sequence: first_sequence as u8, signature, rows })
+    Frame::UnscheduledBatch(report, UnscheduledBatch { sequence: first_sequence as u8, signature, rows })
 }
 
 /// A grant's leader, parent and size, and whether it needs a signature.

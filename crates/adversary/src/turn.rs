@@ -66,9 +66,10 @@ impl Turn {
 
     pub fn iter_reports(&mut self) -> impl Iterator<Item = &mut Report> {
         self.iter_frames().filter_map(|frame| match frame {
-            Frame::Status(report) | Frame::Vote(report, _) | Frame::Appeal(report, _) | Frame::Bulletin(report, _) => {
-                Some(report)
-            }
+            Frame::Status(report)
+            | Frame::Vote(report, _)
+            | Frame::UnscheduledBatch(report, _)
+            | Frame::Heartbeat(report, _) => Some(report),
             _ => None,
         })
     }

@@ -10,7 +10,7 @@ mod pending_queue;
 mod recovery;
 mod status;
 
-use slotledger_ledger::{Date, EncodedEntry, Ledger};
+use slotledger_ledger::{EncodedEntry, Ledger};
 
 pub use api::*;
 pub use checkpoint::*;
@@ -41,9 +41,6 @@ pub trait Core: Send {
 
     /// Delivers the result of a [`Job`] that this core emitted.
     fn handle_computed(&mut self, now_us: i64, result: JobResult);
-
-    /// Sets the date that this node tells its peers, who show it as [`PeerStatus::date`].
-    fn set_witnessed_date(&mut self, date: Option<Date>);
 
     /// Replaces the hold on pending entries.
     fn set_hold(&mut self, now_us: i64, hold: Option<Hold>);

@@ -2,7 +2,6 @@
 
 use serde::Serialize;
 use slotledger_crypto::{NodeIndex, NodeSet};
-use slotledger_ledger::Date;
 
 use crate::StepKind;
 
@@ -103,8 +102,6 @@ pub struct PeerStatus {
     pub height: Option<u64>,
     /// The major, minor and patch version of its software.
     pub software_version: Option<[u8; 3]>,
-    /// Its last argument of [`Core::set_witnessed_date`](crate::Core::set_witnessed_date).
-    pub date: Option<Date>,
     /// Why it takes no part although it transmits.
     pub problem: Option<PeerProblem>,
 }

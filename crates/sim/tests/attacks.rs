@@ -163,6 +163,10 @@ define_tests! {
     survives_raise_era: RaiseEra,
     survives_solicit_answers: SolicitAnswers,
     survives_false_hops: FalseHops,
+    survives_false_links: FalseLinks,
+    survives_false_gateways: FalseGateways,
+    survives_false_backbone: FalseBackbone,
+    survives_long_pace: LongPace,
 }
 
 macro_rules! define_deadline_tests {

@@ -25,7 +25,7 @@ impl Tactic for ForgeBatches {
         parent: &Ledger,
         batches: &mut Vec<OfferedBatch>,
     ) {
-        let is_unblamed = |&&depot: &&_| context.peers[depot].signing_end <= context.start.slot();
+        let is_unblamed = |&&depot: &&_| context.peers[depot].reputation.signing_end() <= context.start.slot();
         for &depot in coalition.busiest_depots().iter().filter(is_unblamed).take(VICTIM_COUNT) {
             let batch = Batch { depot, entries: vec![create_receipt(1)] };
             batches.retain(|offer| offer.batch.depot != depot);

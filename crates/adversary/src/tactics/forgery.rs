@@ -1,7 +1,7 @@
 //! A leader's frames in the names of honest nodes. Their effect outlasts its term.
 
 use rand::seq::IteratorRandom;
-use slotledger_consensus::erasure::{Encoder, OBJECT_HEADER_BYTES};
+use slotledger_consensus::dissemination::erasure::{Encoder, OBJECT_HEADER_BYTES};
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::timing::MAX_BODY_BYTES;
 use slotledger_consensus::wire::{
@@ -12,7 +12,7 @@ use slotledger_link::GridTime;
 use super::plans::pad_plan;
 use super::{Coalition, Context, LeaderContext, Tactic, Turn};
 
-/// As leader, states a later height and sends summaries in which all nodes report it. Its bulletins confirm that height.
+/// As leader, states a later height and sends summaries in which all nodes report it. Its heartbeats confirm that height.
 pub struct ForgeHeights;
 
 impl ForgeHeights {
@@ -49,8 +49,8 @@ impl Tactic for ForgeHeights {
             turn.hide_from(context.coalition.members);
         }
         for frame in turn.iter_frames() {
-            if let Frame::Bulletin(_, bulletin) = frame {
-                bulletin.position = Position::Chain(height);
+            if let Frame::Heartbeat(_, heartbeat) = frame {
+                heartbeat.position = Position::Chain(height);
             }
         }
     }

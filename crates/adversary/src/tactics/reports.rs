@@ -4,7 +4,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::wire::{
-    Bulletin, DETAIL_COUNT, Frame, MAX_HEIGHT, Objection, Position, Progress, Reception, Report, SizeClass,
+    DETAIL_COUNT, Frame, Heartbeat, MAX_HEIGHT, Objection, Position, Progress, Reception, Report, SizeClass,
     truncate_detail,
 };
 
@@ -26,7 +26,7 @@ impl Tactic for Complain {
     }
 }
 
-/// Under an honest leader, requests nothing and appeals as a laggard. The leader receives none of its appeals.
+/// Under an honest leader, requests nothing and sends unscheduled batches as a laggard. The leader receives none of its unscheduled batches.
 pub struct FalseAppeals;
 
 impl Tactic for FalseAppeals {
@@ -39,8 +39,9 @@ impl Tactic for FalseAppeals {
             turn.variants.clear();
         } else if turn.is_owner_window() && turn.get_frame().is_some() {
             let progress = Progress::Behind(truncate_detail(context.node.chain().height()));
-            let appeal = super::entries::create_appeal(context, Report { progress, ..Report::default() }, 1);
-            turn.variants = vec![(Content::Frame(appeal), context.get_honest_followers())];
+            let unscheduled_batch =
+                super::entries::create_unscheduled_batch(context, Report { progress, ..Report::default() }, 1);
+            turn.variants = vec![(Content::Frame(unscheduled_batch), context.get_honest_followers())];
         }
     }
 }
@@ -51,11 +52,11 @@ pub struct FalseLag;
 impl Tactic for FalseLag {
     fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
         for frame in turn.iter_frames() {
-            if let Frame::Bulletin(report, bulletin) = frame {
+            if let Frame::Heartbeat(report, heartbeat) = frame {
                 let height = context.node.chain().height().saturating_sub(context.coalition.rng.random_range(2..16));
-                (report.progress, bulletin.position) =
+                (report.progress, heartbeat.position) =
                     (Progress::Behind(truncate_detail(height)), Position::Chain(height));
-                bulletin.relay = context.coalition.members.iter().choose(&mut context.coalition.rng);
+                heartbeat.relay = context.coalition.members.iter().choose(&mut context.coalition.rng);
             }
         }
     }
@@ -87,9 +88,9 @@ impl Tactic for FalseLaggards {
             {
                 turn.set_frame(Frame::Status(report))
             }
-            (None, Some(&Frame::Bulletin(_, bulletin))) => {
+            (None, Some(Frame::Heartbeat(_, heartbeat))) => {
                 let (position, relay) = (Position::Chain(height), context.coalition.members.iter().nth(rank - 1));
-                turn.set_frame(Frame::Bulletin(report, Bulletin { position, relay, ..bulletin }));
+                turn.set_frame(Frame::Heartbeat(report, Heartbeat { position, relay, ..heartbeat.clone() }));
             }
             (None, None) => {}
             _ => turn.variants.clear(),
@@ -123,9 +124,9 @@ impl Tactic for FalseReports {
         turn.iter_reports().for_each(|report| *report = invent_report(context));
         for frame in turn.iter_frames() {
             match frame {
-                Frame::Bulletin(report, bulletin) => {
+                Frame::Heartbeat(report, heartbeat) => {
                     let checkpoint = context.node.chain().store().get_checkpoints().pop();
-                    bulletin.position = match (report.progress, checkpoint) {
+                    heartbeat.position = match (report.progress, checkpoint) {
                         (Progress::Downloading(index), Some(checkpoint)) => {
                             Position::Checkpoint(checkpoint.height(), index.into())
                         }

@@ -51,7 +51,7 @@ impl Abstain {
 
 impl Tactic for Abstain {
     fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
-        let period = turn.start.slot() / context.node.timing().get_appeal_slots();
+        let period = turn.start.slot() / context.node.timing().get_entry_timeout_slots();
         if context.is_coalition_leading() || !period.is_multiple_of(self.period_count) {
             return;
         }

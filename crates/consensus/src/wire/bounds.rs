@@ -7,8 +7,8 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 
-use super::Report;
-use crate::timing::Slot;
+/// A slot number, or a duration in slots.
+pub type Slot = u32;
 
 /// The greatest height on the radio.
 pub const MAX_HEIGHT: u64 = (1 << 62) - 1;
@@ -57,12 +57,6 @@ impl NodeIndexes for NodeIndex {
 impl NodeIndexes for (NodeIndex, NodeIndex) {
     fn are_in_range(&self) -> bool {
         self.0.are_in_range() && self.1.are_in_range()
-    }
-}
-
-impl NodeIndexes for (NodeIndex, Report) {
-    fn are_in_range(&self) -> bool {
-        self.0.are_in_range()
     }
 }
 

@@ -4,11 +4,11 @@ use std::collections::HashMap;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use slotledger_consensus::ballot::Ballot;
-use slotledger_consensus::block_size::{BlockCapacity, MAX_BLOCK_BYTES};
-use slotledger_consensus::erasure::Encoder;
+use slotledger_consensus::catch_up::segment::build_segment;
+use slotledger_consensus::dissemination::erasure::Encoder;
 use slotledger_consensus::schedule::get_segment_symbol_bytes;
-use slotledger_consensus::segment::build_segment;
+use slotledger_consensus::voting::ballot::Ballot;
+use slotledger_consensus::voting::block_size::{BlockCapacity, MAX_BLOCK_BYTES};
 use slotledger_consensus::wire::*;
 use slotledger_ledger::{Entry, Fragment, MAX_ENTRY_BYTES, MAX_FRAGMENT_BYTES};
 

@@ -150,7 +150,7 @@ fn a_relay_sums_only_valid_votes_and_aggregates() {
 }
 
 #[test]
-fn a_leader_proposes_only_validly_signed_appeals() {
+fn a_leader_proposes_only_validly_signed_unscheduled_batches() {
     let mut script = Script::new();
     script.host.node.set_policy(Box::new(HonestPolicy));
     script.follow_target_until(|host| host.node.leadership().is_certified());
@@ -158,8 +158,9 @@ fn a_leader_proposes_only_validly_signed_appeals() {
     let [forged, genuine] = [2, 3].map(|depot| Batch { depot, entries: vec![create_issue(1)] });
     for batch in [&forged, &genuine] {
         let signature = script.sign_message(3, &get_batch_message(&script.get_ledger().chain_id(), batch, 0, None));
-        let appeal = Appeal { sequence: 0, signature, rows: RowModel::new().encode(&batch.entries) };
-        script.host.deliver_as_owner(batch.depot, &Frame::Appeal(Report::default(), appeal));
+        let unscheduled_batch =
+            UnscheduledBatch { sequence: 0, signature, rows: RowModel::new().encode(&batch.entries) };
+        script.host.deliver_as_owner(batch.depot, &Frame::UnscheduledBatch(Report::default(), unscheduled_batch));
     }
     script.follow_target_until(|host| host.disk.blocks.len() == 2);
     assert_eq!(script.host.disk.blocks[1].block.batches, [genuine]);

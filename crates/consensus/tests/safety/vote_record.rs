@@ -1,7 +1,7 @@
 //! A node votes before its recovery point only if its data directory and its vote record agree (rule R3).
 
 use slotledger_consensus::encode_idle_voting_state;
-use slotledger_consensus::wire::{Bulletin, DiskClaim, Frame, Position, Profile, Progress, Report};
+use slotledger_consensus::wire::{DiskClaim, Frame, Heartbeat, Position, Profile, Progress, Report};
 use slotledger_core_api::Core;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{CommitProof, CommitteeChange};
@@ -84,7 +84,7 @@ fn a_copy_from_before_the_first_record_is_a_lost_disk_beside_a_deleted_record() 
         let mut script = Script::new();
         script.host.disk = Disk { blocks: script.host.disk.blocks.clone(), ..Disk::default() };
         script.host.restart_node();
-        let entries = script.wait_for_appeal();
+        let entries = script.wait_for_unscheduled_batch();
         let lost_copy = script.host.disk.clone();
         let boot_block = Script::execute_batch(&script.get_ledger(), TARGET, entries);
         script.commit_block(&boot_block);
@@ -124,16 +124,16 @@ fn create_legacy_disk(script: &Script) -> Disk {
     Disk { blocks, voting_state, vote_record: Some(Vec::new()), ..Disk::default() }
 }
 
-fn deliver_bulletin(script: &mut Script, peer: NodeIndex, height: u64, disk: DiskClaim) {
+fn deliver_heartbeat(script: &mut Script, peer: NodeIndex, height: u64, disk: DiskClaim) {
     let profile = Some(Profile { disk, ..Profile::default() });
-    let bulletin = Bulletin { position: Position::Chain(height), relay: None, weak_link_count: 0, profile };
-    script.host.deliver_as_owner(peer, &Frame::Bulletin(Report::default(), bulletin));
+    let heartbeat = Heartbeat { profile, ..Heartbeat::new(Position::Chain(height)) };
+    script.host.deliver_as_owner(peer, &Frame::Heartbeat(Report::default(), heartbeat));
 }
 
 /// Lets `peers` report the target's height, and waits for the stall that permits an early vote.
 pub fn report_equal_heights(script: &mut Script, peers: &[NodeIndex]) {
     let height = script.get_ledger().height();
-    peers.iter().for_each(|&peer| deliver_bulletin(script, peer, height, DiskClaim::Trusted));
+    peers.iter().for_each(|&peer| deliver_heartbeat(script, peer, height, DiskClaim::Trusted));
     script.wait_for_stall();
 }
 
@@ -154,7 +154,7 @@ fn a_backup_of_both_directories_from_before_the_upgrade_does_not_vote_at_a_decid
         script.restart_into_stall();
         report_equal_heights(&mut script, &PEERS[..2]);
         assert_eq!(script.poll_notarize(&other, round), INELIGIBLE);
-        deliver_bulletin(&mut script, PEERS[2], committed.ledger.height(), DiskClaim::Unproven(0, 4));
+        deliver_heartbeat(&mut script, PEERS[2], committed.ledger.height(), DiskClaim::Unproven(0, 4));
         script.wait_for_stall();
         assert_eq!(script.poll_notarize(&other, round), INELIGIBLE);
         assert_eq!(list_awaited_depots(&script), [PEERS[2]]);
@@ -164,7 +164,7 @@ fn a_backup_of_both_directories_from_before_the_upgrade_does_not_vote_at_a_decid
 #[test]
 fn an_unproven_disk_votes_early_once_each_member_is_heard_or_absent() {
     for is_legacy in [true, false] {
-        for evidence in ["none", "bulletin", "range of a peer", "absent"] {
+        for evidence in ["none", "heartbeat", "range of a peer", "absent"] {
             let mut script = Script::new();
             let (height, last_peer) = (script.get_ledger().height(), PEERS[2]);
             let disk = create_legacy_disk(&script);
@@ -173,9 +173,9 @@ fn an_unproven_disk_votes_early_once_each_member_is_heard_or_absent() {
             script.host.options.absent = (evidence == "absent").then_some(last_peer).into_iter().collect();
             script.restart_into_stall();
             match evidence {
-                "bulletin" => deliver_bulletin(&mut script, last_peer, height - 1, DiskClaim::Trusted),
+                "heartbeat" => deliver_heartbeat(&mut script, last_peer, height - 1, DiskClaim::Trusted),
                 "range of a peer" => {
-                    deliver_bulletin(&mut script, PEERS[0], height, DiskClaim::Unproven(last_peer, last_peer + 1));
+                    deliver_heartbeat(&mut script, PEERS[0], height, DiskClaim::Unproven(last_peer, last_peer + 1));
                 }
                 _ => {}
             }
@@ -352,7 +352,7 @@ fn a_disk_recognizes_a_boot_entry_that_commits_while_the_node_is_off() {
     let blocks = script.host.disk.blocks.clone();
     script.host.disk.replace_data_directory(Disk { blocks, ..Disk::default() });
     script.host.restart_node();
-    let boot_block = Script::execute_batch(&script.get_ledger(), TARGET, script.wait_for_appeal());
+    let boot_block = Script::execute_batch(&script.get_ledger(), TARGET, script.wait_for_unscheduled_batch());
     script.host.restart_node();
     assert!(is_disk_lost(&script));
     script.commit_block(&boot_block);
@@ -368,7 +368,7 @@ fn a_new_disk_sends_no_boot_entry_before_it_has_stored_the_boot_id() {
     script.host.restart_with_disk(true);
     script.wait_for_stall();
     assert!(script.host.disk.voting_state.is_none());
-    assert!(script.host.frames.iter().all(|frame| !matches!(frame, Frame::Appeal(..))));
+    assert!(script.host.frames.iter().all(|frame| !matches!(frame, Frame::UnscheduledBatch(..))));
     script.host.is_disk_paused = false;
-    assert_eq!(script.wait_for_appeal().len(), 1);
+    assert_eq!(script.wait_for_unscheduled_batch().len(), 1);
 }

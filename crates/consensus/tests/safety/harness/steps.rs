@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use slotledger_consensus::chain::Candidate;
-use slotledger_consensus::election::LOTTERY_SLOTS;
-use slotledger_consensus::erasure::{Encoder, ObjectId};
+use slotledger_consensus::dissemination::erasure::Encoder;
+use slotledger_consensus::election::lottery::LOTTERY_SLOTS;
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::{
     compute_commitment, get_batch_message, get_notarize_message, get_plan_message, get_renew_message,
@@ -146,20 +146,20 @@ impl Script {
         assert_eq!(self.get_ledger().block_hash(), candidate.hash());
     }
 
-    /// Waits for the target's next appeal, checks its signature and returns its entries.
-    pub fn wait_for_appeal(&mut self) -> Vec<EncodedEntry> {
+    /// Waits for the target's next unscheduled batch, checks its signature and returns its entries.
+    pub fn wait_for_unscheduled_batch(&mut self) -> Vec<EncodedEntry> {
         self.host.frames.clear();
-        self.host.wait_until(|host| matches!(host.frames.last(), Some(Frame::Appeal(..))));
-        let Some(Frame::Appeal(_, appeal)) = self.host.frames.pop() else { unreachable!() };
-        let (ledger, entries) = (self.get_ledger(), RowModel::new().decode(&appeal.rows).unwrap());
+        self.host.wait_until(|host| matches!(host.frames.last(), Some(Frame::UnscheduledBatch(..))));
+        let Some(Frame::UnscheduledBatch(_, unscheduled_batch)) = self.host.frames.pop() else { unreachable!() };
+        let (ledger, entries) = (self.get_ledger(), RowModel::new().decode(&unscheduled_batch.rows).unwrap());
         let batch = Batch { depot: TARGET, entries };
         let message = get_batch_message(&ledger.chain_id(), &batch, ledger.get_next_sequence(TARGET), None);
-        assert_eq!(appeal.signature, self.sign_message(TARGET, &message));
+        assert_eq!(unscheduled_batch.signature, self.sign_message(TARGET, &message));
         batch.entries
     }
 
     pub fn commit_boot_entry(&mut self) {
-        let entries = self.wait_for_appeal();
+        let entries = self.wait_for_unscheduled_batch();
         self.commit_block(&Self::execute_batch(&self.get_ledger(), TARGET, entries));
     }
 

@@ -1,0 +1,167 @@
+//! This node's own part in the succession: its ticket, its bids, its rest and its absence (rules L2, L4 and L6).
+
+use std::sync::Arc;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use slotledger_crypto::{NodeIndex, Signature};
+use slotledger_ledger::Ledger;
+use slotledger_link::{GridTime, LocalTime};
+
+use super::absence::Absence;
+use super::leadership::Leadership;
+use super::lottery::{BID_SLOTS, Bids, LOTTERY_SLOTS, Lottery, is_ticket_low, list_bid_windows};
+use super::vacancy::{FIRST_PLAN_SLOTS, Vacancy};
+use crate::signer::Signer;
+use crate::statement::get_ticket_message;
+use crate::timing::{Slot, Timing};
+use crate::wire::{Bid, Claim, Draw};
+
+/// After a term, a node rests until the airtime of that term is this share of the time.
+const MAX_DUTY_PERCENT: i64 = 1;
+
+/// What a node does in one slot of a vacancy.
+pub enum Action {
+    /// It may start this trial.
+    Claim(Claim),
+    /// It bids or repeats bids in this lottery.
+    Bid(Lottery),
+}
+
+pub struct Candidacy {
+    index: NodeIndex,
+    /// The draw with this node's ticket. `None` inside stands for a running job.
+    ticket: Option<(Draw, Option<Signature>)>,
+    /// Until when this node leaves the lead to others, to limit its duty cycle.
+    rest_end: LocalTime,
+    absence: Absence,
+    /// The last slot of a vacancy in which traffic kept the candidates from starting.
+    traffic_slot: Slot,
+}
+
+impl Candidacy {
+    pub fn new(index: NodeIndex, now: LocalTime) -> Self {
+        Self { index, ticket: None, rest_end: now, absence: Absence::None, traffic_slot: 0 }
+    }
+
+    /// Forgets the slots of the previous grid.
+    pub fn record_new_grid(&mut self) {
+        (self.absence, self.traffic_slot) = (Absence::None, 0);
+    }
+
+    pub fn absence(&self) -> Absence {
+        self.absence
+    }
+
+    /// Starts or ends an absence in `slot`.
+    pub fn update_absence(&mut self, leadership: &Leadership, is_deaf: bool, slot: Slot) {
+        if !is_deaf && leadership.is_certified() && leadership.get_tenure_at(GridTime::of_slot(slot)).is_some() {
+            self.absence = Absence::None;
+        } else if !is_deaf || leadership.tenure().is_some() {
+            self.absence.record_reception(is_deaf, slot);
+        }
+    }
+
+    pub fn is_resting(&self, now: LocalTime) -> bool {
+        now < self.rest_end
+    }
+
+    /// Makes this node rest after a term with `airtime_us`, as long as enough others are left to lead meanwhile.
+    pub fn start_rest(&mut self, airtime_us: i64, timing: &Timing, now: LocalTime) {
+        self.rest_end = now + airtime_us * (100 / MAX_DUTY_PERCENT).min(timing.node_count() as i64);
+    }
+
+    /// Returns the draw of the lottery that may run in `slot`, if its ticket is yet to be signed.
+    pub fn start_ticket(&mut self, leadership: &Leadership, slot: Slot) -> Option<Draw> {
+        let vacancy = leadership.get_vacancy(Slot::MAX)?;
+        let draw = vacancy.get_lottery(slot.max(vacancy.start + BID_SLOTS))?.draw;
+        let is_new = self.ticket.is_none_or(|(known, _)| known != draw);
+        is_new.then(|| self.ticket.insert((draw, None)).0)
+    }
+
+    pub fn set_ticket(&mut self, draw: Draw, ticket: Signature) {
+        self.ticket = Some((draw, Some(ticket)));
+    }
+
+    /// Records whether traffic keeps the candidates from starting in `slot` of a vacancy.
+    pub fn record_traffic(&mut self, leadership: &Leadership, slot: Slot) {
+        if leadership.is_traffic_dense(GridTime::of_slot(slot)) {
+            self.traffic_slot = slot;
+        }
+    }
+
+    /// Returns this node's action in `slot` of `vacancy`. `may_stand` tells whether it is fit to lead.
+    pub fn select_action(
+        &self,
+        leadership: &Leadership,
+        vacancy: &Vacancy,
+        slot: Slot,
+        may_stand: impl FnOnce() -> bool,
+    ) -> Option<Action> {
+        let (time, is_standby) = (GridTime::of_slot(slot), vacancy.standby == Some(self.index));
+        let is_ordered = leadership.is_ordered(slot);
+        let turn =
+            is_ordered.then(|| leadership.find_turn(self.index, slot)).flatten().filter(|(_, start)| slot >= *start);
+        let is_disturbing = match turn {
+            // Other nodes may not have ended the last term early, but its lease bounds the wait.
+            Some((0, _)) => leadership.is_busy(time) && leadership.tenure().is_some_and(|tenure| slot < tenure.end),
+            _ if is_standby => leadership.is_busy(time),
+            _ => leadership.is_traffic_dense(time),
+        };
+        // Candidates whose turns have passed during the traffic start one after another.
+        let is_early = !is_standby && turn.is_some_and(|(rank, _)| slot < self.traffic_slot + rank * FIRST_PLAN_SLOTS);
+        if is_disturbing || is_early {
+            return None;
+        }
+        let is_due = if is_standby { slot >= vacancy.get_recall_slot() } else { !is_ordered || turn.is_some() };
+        let claim = leadership.find_claim(self.index, slot, slot).filter(|_| is_due && may_stand());
+        claim.map(Action::Claim).or_else(|| vacancy.get_lottery(slot).filter(|_| !is_ordered).map(Action::Bid))
+    }
+
+    /// Returns this node's bid in `draw`, if its ticket is low enough among `member_count` nodes.
+    pub fn find_own_bid(&self, draw: Draw, member_count: usize) -> Option<Bid> {
+        let ticket = self.ticket.filter(|(known, _)| *known == draw)?.1?;
+        is_ticket_low(&ticket, member_count).then_some(Bid { candidate: self.index, draw, ticket })
+    }
+
+    /// Returns this node's frames in `slot` of `lottery`: at first its `own_bid`, and then the lowest of `bids`.
+    pub fn list_bid_frames(
+        &self,
+        lottery: Lottery,
+        own_bid: Option<Bid>,
+        bids: &Bids,
+        slot: Slot,
+        timing: &Timing,
+        rng: &mut impl Rng,
+    ) -> Vec<(GridTime, Bid)> {
+        let windows = list_bid_windows(timing, slot);
+        let (bid, windows) = if slot < lottery.start + BID_SLOTS {
+            let window_count = usize::from(rng.random_bool(0.8));
+            (own_bid, windows.choose_multiple(rng, window_count))
+        } else {
+            let bid = bids.find_lowest(lottery.draw).filter(|_| slot < lottery.start + LOTTERY_SLOTS);
+            (bid.copied(), windows.filter(|(_, sender)| *sender == self.index).collect())
+        };
+        windows.into_iter().filter_map(|(time, _)| Some((time, bid?))).collect()
+    }
+}
+
+/// Returns the job that verifies `bid` from `slot`, if it would be the lowest of the running lottery.
+pub fn create_bid_check(
+    bid: Bid,
+    slot: Slot,
+    leadership: &Leadership,
+    ledger: &Ledger,
+    signer: &Arc<Signer>,
+) -> Option<impl FnOnce() -> Option<Bid> + use<>> {
+    let (lottery, members) = (leadership.get_vacancy(slot)?.get_lottery(slot)?, ledger.committee().members());
+    let is_relevant = lottery.draw == bid.draw
+        && members.contains(bid.candidate)
+        && leadership.bids().is_lowest(&bid)
+        && is_ticket_low(&bid.ticket, members.len());
+    is_relevant.then(|| {
+        let (signer, public_key) = (signer.clone(), ledger.committee().public_keys()[usize::from(bid.candidate)]);
+        let message = get_ticket_message(&ledger.chain_id(), bid.draw);
+        move || signer.scheme.verify(&public_key, &message, &bid.ticket).then_some(bid)
+    })
+}

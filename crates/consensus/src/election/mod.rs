@@ -1,0 +1,14 @@
+//! Who may schedule the lent time (rules L1 to L9, C3 and C4).
+
+pub(crate) mod absence;
+pub(crate) mod candidacy;
+pub(crate) mod fallback;
+pub mod leadership;
+pub mod lottery;
+pub mod pace;
+mod standby;
+pub(crate) mod term;
+#[cfg(test)]
+mod tests;
+mod traffic;
+pub mod vacancy;

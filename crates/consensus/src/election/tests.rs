@@ -1,0 +1,160 @@
+//! Tests of the succession, through [`Leadership`].
+
+use slotledger_crypto::{NodeIndex, Signature};
+use slotledger_link::GridTime;
+use slotledger_radio::RadioParameters;
+
+use super::leadership::{IDLE_LEDGER_SLOTS, Leadership};
+use super::lottery::LOTTERY_SLOTS;
+use super::vacancy::VacancyCause;
+use crate::timing::{Slot, Timing};
+use crate::wire::{Bid, Claim, Draw, Lease};
+
+const LEASE: Lease = Lease { term: 7, leader: 1, start: 100, end: 500, pace: 24, standby: None };
+
+fn create_follower() -> Leadership {
+    let mut leadership = Leadership::new(Timing::new(RadioParameters::DEFAULT, 4), GridTime::of_slot(400));
+    assert!(leadership.adopt_lease(LEASE, GridTime::of_slot(400)));
+    leadership
+}
+
+fn add_bid(leadership: &mut Leadership, candidate: NodeIndex, term: u32) {
+    leadership.add_bid(Bid { candidate, draw: Draw::Term(term), ticket: Signature([1; Signature::BYTES]) });
+}
+
+fn offer_claim(leadership: &mut Leadership, candidate: NodeIndex, term: u32, slot: Slot) -> bool {
+    leadership.update(slot);
+    leadership.accept_plan(
+        candidate,
+        Some(&Claim { term, start: slot, pace: LEASE.pace }),
+        GridTime::of_slot(slot),
+        GridTime::of_slot(slot),
+    )
+}
+
+#[test]
+fn only_the_lottery_winner_succeeds_and_only_after_the_lease() {
+    let mut leadership = create_follower();
+    add_bid(&mut leadership, 2, 8);
+    for slot in 400..LEASE.end + LOTTERY_SLOTS {
+        leadership.record_frame(GridTime::of_slot(slot), 0);
+        assert!(!offer_claim(&mut leadership, 2, 8, slot));
+    }
+    assert!(!offer_claim(&mut leadership, 3, 8, LEASE.end + LOTTERY_SLOTS));
+    assert!(offer_claim(&mut leadership, 2, 8, LEASE.end + LOTTERY_SLOTS));
+}
+
+#[test]
+fn silence_opens_a_vacancy_before_the_lease_ends() {
+    assert_eq!(create_follower().get_vacancy(420).map(|vacancy| vacancy.cause), Some(VacancyCause::Silence));
+}
+
+#[test]
+fn silence_counts_from_the_end_of_an_idle_plan() {
+    let mut leadership = create_follower();
+    leadership.record_idle_time(420);
+    assert!(leadership.get_vacancy(431).is_none());
+    assert_eq!(leadership.get_vacancy(432).map(|vacancy| vacancy.cause), Some(VacancyCause::Silence));
+}
+
+#[test]
+fn uncontested_leader_is_recalled_after_its_successor_but_never_succeeds_itself() {
+    let mut leadership = create_follower();
+    leadership.record_release(402, false, false);
+    assert!(!offer_claim(&mut leadership, 1, 8, 402));
+    add_bid(&mut leadership, 2, 8);
+    assert!(offer_claim(&mut leadership, 2, 8, 402 + LOTTERY_SLOTS));
+    leadership.record_release(412, false, false);
+    assert!(offer_claim(&mut leadership, 1, 9, 412));
+    assert_eq!(leadership.get_vacancy(Slot::MAX).unwrap().standby, None);
+}
+
+#[test]
+fn complaint_ends_the_term_after_a_notice_whatever_its_lease() {
+    for (is_censorship_observer, expected_end) in [(false, 540), (true, 444)] {
+        let mut leadership = create_follower();
+        leadership.record_complaint(410, is_censorship_observer);
+        assert!(leadership.adopt_lease(Lease { end: 600, ..LEASE }, GridTime::of_slot(420)));
+        assert_eq!(leadership.get_tenure_at(GridTime::of_slot(420)).map(|tenure| tenure.end), Some(expected_end));
+    }
+}
+
+#[test]
+fn new_leader_gets_short_leases_and_cannot_raise_the_pace_at_once() {
+    let mut leadership = create_follower();
+    leadership.record_release(402, true, false);
+    add_bid(&mut leadership, 2, 8);
+    assert!(offer_claim(&mut leadership, 2, 8, 408));
+    let trial = leadership.tenure().unwrap();
+    assert!(leadership.allows_lease(&Lease { end: 507, ..trial }, 420, 0));
+    assert!(!leadership.allows_lease(&Lease { end: 520, ..trial }, 420, 0));
+    assert!(!leadership.allows_lease(&Lease { pace: 27, ..trial }, 420, 0));
+}
+
+#[test]
+fn standby_asks_for_a_lease_that_a_node_with_a_shorter_trial_allows() {
+    let (mut standby, mut voter) = (create_follower(), create_follower());
+    let trial = Lease { term: 8, leader: 2, start: 500, end: 640, ..LEASE };
+    standby.start_term(Lease { end: 700, ..trial }, GridTime::of_slot(500));
+    voter.start_term(trial, GridTime::of_slot(500));
+    let pace = standby.get_pace(500);
+    assert!(!voter.allows_lease(&Lease { end: standby.get_max_lease_end(500, pace, 0), ..trial }, 510, 0));
+    assert!(voter.allows_lease(&Lease { end: standby.get_common_lease_end(500, pace, 0), ..trial }, 510, 0));
+}
+
+#[test]
+fn censorship_observer_returns_whenever_a_lease_was_granted_after_its_notice() {
+    let mut leadership = create_follower();
+    for slot in [400, 500] {
+        leadership.record_complaint(slot, true);
+        let (end, time) = (leadership.get_term_end(), GridTime::of_slot(leadership.get_term_end() + 1));
+        leadership.adopt_lease(Lease { end: end + 132, ..LEASE }, time);
+        assert_eq!(leadership.get_tenure_at(time), None);
+        leadership.adopt_lease(Lease { end: end + 133, ..LEASE }, time);
+        assert!(leadership.get_tenure_at(time).is_some(), "slot {slot}");
+    }
+}
+
+#[test]
+fn only_an_idle_ledger_allows_the_longer_lease() {
+    let mut leadership = create_follower();
+    assert!(!leadership.allows_lease(&Lease { end: 600, ..LEASE }, 400, 0));
+    leadership.set_commit_age(IDLE_LEDGER_SLOTS + 1);
+    assert!(leadership.allows_lease(&Lease { end: 600, ..LEASE }, 400, 0));
+    assert!(leadership.adopt_lease(Lease { end: 600, ..LEASE }, GridTime::of_slot(400)));
+    assert!(!leadership.allows_lease(&Lease { end: 660, ..LEASE }, 400, 0));
+}
+
+#[test]
+fn votes_without_a_certificate_neither_extend_a_lease_nor_revive_an_older_term() {
+    let mut leadership = create_follower();
+    leadership.join_term(Lease { end: 600, ..LEASE }, GridTime::of_slot(499));
+    leadership.join_term(Lease { leader: 2, start: 50, end: 600, ..LEASE }, GridTime::of_slot(499));
+    assert_eq!(leadership.get_tenure_at(GridTime::of_slot(500)), None);
+}
+
+/// Returns whether `leadership` grants its established leader a lease with `pace`, after one with `previous_pace`.
+fn allows_pace(mut leadership: Leadership, previous_pace: u16, pace: u16) -> bool {
+    assert!(leadership.adopt_lease(Lease { end: 520, pace: previous_pace, ..LEASE }, GridTime::of_slot(400)));
+    leadership.allows_lease(&Lease { end: 530, pace, ..LEASE }, 410, 0)
+}
+
+#[test]
+fn pace_rises_above_the_ordinary_limit_only_in_rugged_terrain() {
+    for is_rugged in [false, true] {
+        let mut leadership = create_follower();
+        leadership.set_rugged(is_rugged);
+        assert!(allows_pace(leadership.clone(), 46, 48));
+        assert_eq!(allows_pace(leadership.clone(), 48, 49), is_rugged);
+        assert_eq!(allows_pace(leadership.clone(), 60, 64), is_rugged);
+        // A node that has just booted knows no rows, and must still vote at the pace that a quorum has granted.
+        assert!(allows_pace(leadership.clone(), 60, 60));
+        assert!(!allows_pace(leadership, 72, 73));
+    }
+}
+
+#[test]
+fn claim_cannot_raise_the_pace_above_the_ordinary_limit() {
+    let leadership = Leadership::new(Timing::new(RadioParameters::DEFAULT, 150), GridTime::of_slot(400));
+    assert_eq!(leadership.get_trial(2, &Claim { term: 1, start: 400, pace: 72 }).pace, 48);
+}

@@ -1,0 +1,51 @@
+//! The results of the node's background jobs.
+
+use std::sync::Arc;
+
+use slotledger_core_api::{Job, Output};
+use slotledger_crypto::{Aggregate, NodeIndex, Signature};
+use slotledger_link::{GridTime, LocalTime};
+use slotledger_state_sync::{Downloader, SegmentOutcome};
+
+use crate::batch::{OfferedBatch, PairKey};
+use crate::catch_up::change_proofs::VerifiedProof;
+use crate::catch_up::divergence::Mismatch;
+use crate::catch_up::segment::VerifiedSegment;
+use crate::chain::AttestedBlock;
+use crate::dissemination::erasure::Encoder;
+use crate::mempool::sealer::Sealed;
+use crate::outbox::Outbox;
+use crate::voting::ballot::{Ballot, ProposalError};
+use crate::voting::tally::Summation;
+use crate::wire::{Bid, Draw, Lease, Plan};
+
+/// The result of a background job. `None` stands for an invalid signature.
+pub enum Computed {
+    /// A plan with its start and its symbols, and the time at which its check was requested.
+    Plan(Option<(Box<Plan>, GridTime, Arc<Encoder>)>, LocalTime),
+    /// A ballot with this node's signature, and the time at which its evaluation was requested.
+    Ballot(Result<(Arc<Ballot>, Signature), ProposalError>, LocalTime),
+    Certificate(Option<(Arc<Ballot>, Aggregate)>),
+    Attestation(Option<Box<AttestedBlock>>),
+    /// A term in which an honest node has voted.
+    Support(Option<Lease>),
+    /// The votes of the plan with this start.
+    Sum(GridTime, Summation),
+    Segment(Box<VerifiedSegment>),
+    Proof(VerifiedProof),
+    Download(Box<Downloader>, Box<SegmentOutcome>),
+    /// A member that has signed another result for the mismatch.
+    OtherResult(Option<(Mismatch, NodeIndex)>),
+    Bid(Option<Bid>),
+    Ticket(Draw, Signature),
+    /// Another depot's signed batch.
+    Offer(Option<OfferedBatch>),
+    Sealed(Sealed),
+    PairKey(NodeIndex, PairKey),
+}
+
+impl Outbox {
+    pub(super) fn request_job(&mut self, deadline: LocalTime, work: impl FnOnce() -> Computed + Send + 'static) {
+        self.push_output(Output::Compute(Job { deadline_us: deadline.0, work: Box::new(move || Box::new(work())) }));
+    }
+}
