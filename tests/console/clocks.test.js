@@ -66,8 +66,8 @@ it("recognizes a scan after a restart and a jump of the date, and asks nothing a
   for (const barcode of [card, stoppedClockCard, returningCard]) await scanCard(gate, barcode);
   const [, sequence] =
     /Entry (\d+)/.exec(await (await assertVerdict(gate, `Card ${returningCard}`, "Hand over")).innerText()) ?? [];
-  await stateDate(getUtcDate(Date.parse(await getLedgerDate()) + 3 * DAY_MS));
-  await advanceDeviceClock(gate, 3 * DAY_MS);
+  await stateDate(getUtcDate(Date.parse(await getLedgerDate()) + 10 * DAY_MS));
+  await advanceDeviceClock(gate, 10 * DAY_MS);
 
   // The node has run on, and measured only seconds.
   await scanCard(gate, stoppedClockCard);
@@ -94,7 +94,8 @@ it("asks once for today's date if the depot's clocks are behind the ledger, and 
   node.start();
   await node.waitUntilReady();
   const [page, ledgerDate] = [await openAs(test, "supervisor", "Counter"), await getLedgerDate()];
-  await setBasket(page, { rice: "5" });
+  // Kerosene has a weekly allowance, so its issue depends on which of the dates is true.
+  await setBasket(page, { kerosene: "2" });
   const [firstCard, secondCard, thirdCard] = [createCard(), createCard(), createCard()];
   for (const card of [firstCard, secondCard]) await scanCard(page, card);
   for (const card of [firstCard, secondCard])
@@ -104,7 +105,7 @@ it("asks once for today's date if the depot's clocks are behind the ledger, and 
   for (const card of [firstCard, secondCard]) await waitForText(locateCard(page, `Card ${card}`), /^✓ hand over/i);
 
   await clickButton(page, "Set the date");
-  await submitDialog(page, { "Today's date": getUtcDate(Date.parse(ledgerDate) - DAY_MS), "Local time": "10:00" });
+  await submitDialog(page, { "Today's date": getUtcDate(Date.parse(ledgerDate) - 8 * DAY_MS), "Local time": "10:00" });
   await scanCard(page, thirdCard);
   await page.getByText(/Retrying automatically.* but this depot has/).waitFor();
   await clickButton(page, "Set the date");

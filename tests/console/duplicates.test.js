@@ -286,7 +286,8 @@ describe("duplicates", { concurrency: 2 }, () => {
       await page.unroute(/\/v1\/entries$/);
       unblock();
       node.start();
-      const verdict = await assertVerdict(page, `Card ${card}`, "Issued earlier");
+      const verdict = locateCard(page, `Card ${card}`);
+await waitForText(verdict, /issued earlier/i);
 
       const entriesPage = await openAs(test, "supervisor", "Entries");
       await entriesPage.getByLabel("Entry number").fill(String(sequence));

@@ -148,7 +148,7 @@ it("never issues twice when the node loses its disk between two tries", async (t
   await page.unrouteAll({ behavior: "wait" });
   node.start();
 
-  await waitForText(await assertVerdict(page, "Card 31", "Issued earlier"), /Entry \d+ by amina/);
+  await waitForText(locateCard(page, "Card 31"), /ISSUED EARLIER.*Entry \d+ by amina/);
   assert.equal(await node.getUsedQuantity(31, "rice"), 5);
 });
 
@@ -220,6 +220,6 @@ it("submits a pending entry again, once, after the node lost it with its disk", 
   [node, ...stoppedNodes].forEach((stoppedNode) => stoppedNode.start());
 
   // If the first try reached the air and commits after all, the node finds it among the entries without an id.
-  await waitForText(await assertVerdict(page, "Card 51", /Hand over|Issued earlier/), /Entry \d+/);
+  await waitForText(locateCard(page, "Card 51"), /^(✓ hand over|\? issued earlier).*Entry \d+/i);
   assert.equal(await node.getUsedQuantity(51, "rice"), 5);
 });
