@@ -3,7 +3,7 @@
 ## Problem
 
 A card is scanned on two phones, or two clerks book one truck. The ids differ, so the retry logic cannot help. Release 0.3.0
-decided this in the browser: 435 lines searched the node, compared wall-clock times, and sent `checked_id` so that the node
+decided this in the browser: three files of 435 lines searched the node, compared wall-clock times, and sent `checked_id` so that the node
 could refuse an outdated check. Three known issues and five faults of the field test came from that split:
 
 - The browser had three clocks and could trust none. A restart with a clock step hid an issue.
@@ -15,6 +15,11 @@ could refuse an outdated check. Three known issues and five faults of the field 
 The node compares, at admission and under the lock that assigns tickets (`admission/duplicates.rs`), and answers with an ordinary
 question. It does so only on request, since a program may well send equal entries. A scan now takes two requests before it is on
 the node's disk, a prediction and the submission. It took five in four round trips.
+
+| From Enter to the node's acceptance, with 50 ms of latency per request | Medians of three runs of 15 scans | Slowest |
+|---|---|---|
+| Release 0.3.0 | 243, 244 and 265 ms | 289 ms |
+| Now | 136, 138 and 146 ms | 170 ms |
 
 Each submission stores its household, the device's time, and the node's running time at its commit.
 
@@ -57,4 +62,4 @@ handover was never booked. Now every row is entered. A row that matches a pendin
 ## Marking a late issue over the allowance
 
 Reports do not execute blocks, and the state forgets old periods, so the fact must be recorded at execution. A movement with the excess as its
-quantity would have changed every sum over movements, in six reports and in users' programs. The marker has quantity 0, and the API lists it apart.
+quantity would have changed every sum over movements, in the reports and in users' programs. The marker has quantity 0, and the API lists it apart.

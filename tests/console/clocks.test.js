@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import { DAY_MS, getUtcDate } from "../../crates/node/console/format.js";
+import { DAY_MS } from "../../crates/node/console/format.js";
 import {
   advanceDeviceClock,
   assertVerdict,
@@ -18,7 +18,7 @@ import {
   waitForText,
 } from "./browser.js";
 import { waitUntil } from "./cluster.js";
-import { createCard, startFixture } from "./fixture.js";
+import { addDays, createCard, startFixture } from "./fixture.js";
 
 const { browser, cluster, devices } = await startFixture();
 const [, { node, openAs, openCounter }] = devices;
@@ -43,7 +43,7 @@ async function stateDate(date) {
 
 it("books a row under the valley's date, which is ahead of UTC, and does not repeat it by a waiting scan", async (test) => {
   const utcDate = await getLedgerDate();
-  const [valleyDate, eveningUnixMs] = [getUtcDate(Date.parse(utcDate) + DAY_MS), Date.parse(`${utcDate}T23:00Z`)];
+  const [valleyDate, eveningUnixMs] = [addDays(utcDate, 1), Date.parse(`${utcDate}T23:00Z`)];
   await cluster.commitOperation("set-utc-offset", "+08:00");
   await stateDate(valleyDate);
   const [counter, card] = [await openCounter(test), createCard()];
@@ -66,7 +66,7 @@ it("recognizes a scan after a restart and a jump of the date, and asks nothing a
   for (const barcode of [card, stoppedClockCard, returningCard]) await scanCard(gate, barcode);
   const [, sequence] =
     /Entry (\d+)/.exec(await (await assertVerdict(gate, `Card ${returningCard}`, "Hand over")).innerText()) ?? [];
-  await stateDate(getUtcDate(Date.parse(await getLedgerDate()) + 10 * DAY_MS));
+  await stateDate(addDays(await getLedgerDate(), 10));
   await advanceDeviceClock(gate, 10 * DAY_MS);
 
   // The node has run on, and measured only seconds.
@@ -105,7 +105,7 @@ it("asks once for today's date if the depot's clocks are behind the ledger, and 
   for (const card of [firstCard, secondCard]) await waitForText(locateCard(page, `Card ${card}`), /^✓ hand over/i);
 
   await clickButton(page, "Set the date");
-  await submitDialog(page, { "Today's date": getUtcDate(Date.parse(ledgerDate) - 8 * DAY_MS), "Local time": "10:00" });
+  await submitDialog(page, { "Today's date": addDays(ledgerDate, -8), "Local time": "10:00" });
   await scanCard(page, thirdCard);
   await page.getByText(/Retrying automatically.* but this depot has/).waitFor();
   await clickButton(page, "Set the date");

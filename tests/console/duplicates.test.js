@@ -287,7 +287,7 @@ describe("duplicates", { concurrency: 2 }, () => {
       unblock();
       node.start();
       const verdict = locateCard(page, `Card ${card}`);
-await waitForText(verdict, /issued earlier/i);
+      await waitForText(verdict, /issued earlier/i);
 
       const entriesPage = await openAs(test, "supervisor", "Entries");
       await entriesPage.getByLabel("Entry number").fill(String(sequence));

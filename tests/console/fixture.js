@@ -1,6 +1,7 @@
 /** @file The cluster and the browser that the tests of one file share. */
 
 import { after, describe } from "node:test";
+import { DAY_MS } from "../../crates/node/console/format.js";
 import { DESKTOP, PHONE, launchBrowser, openPage, setBasket, signIn } from "./browser.js";
 import { startCluster } from "./cluster.js";
 
@@ -37,6 +38,15 @@ const DEVICES = [
  */
 
 let lastCard = 1000;
+
+/**
+ * @param {string} isoDate
+ * @param {number} dayCount
+ * @returns {string}
+ */
+export function addDays(isoDate, dayCount) {
+  return new Date(Date.parse(isoDate) + dayCount * DAY_MS).toISOString().slice(0, 10);
+}
 
 /** @returns {number} A card that no other test of the file uses. */
 export function createCard() {

@@ -1,7 +1,9 @@
 /** @file What the console says during an outage. The tests run in sequence, because they stop nodes. */
 
+import assert from "node:assert/strict";
 import { it } from "node:test";
 import {
+  answerQuestion,
   assertVerdict,
   clickButton,
   fillDialog,
@@ -12,6 +14,7 @@ import {
   scanCard,
   waitForText,
 } from "./browser.js";
+import { waitUntil } from "./cluster.js";
 import { createCard, startFixture } from "./fixture.js";
 
 /** @import { Status } from "../../crates/node/console/types.js" */
@@ -49,7 +52,8 @@ it("names the depots to call in an outage, and shows other devices' pending entr
         .getNode(2)
         .commitEntry({ kind: "transfer", item: "rice", quantity: 500, counterparty: device.depot });
       const verdict = await assertVerdict(page, `Card ${servedCard}`, "Hand over");
-      await device.node.commitEntry({ kind: "issue", item: "rice", quantity: 50, household: waitingCard });
+      await cluster.getNode(2).commitEntry({ kind: "issue", item: "rice", quantity: 50, household: waitingCard });
+      await waitUntil(async () => assert.equal(await device.node.getUsedQuantity(waitingCard, "rice"), 50));
       return { ...device, page, verdict, waitingCard, waybill: transfer.sequence };
     }),
   );
@@ -77,10 +81,10 @@ it("names the depots to call in an outage, and shows other devices' pending entr
       await clickButton(supervisorPage, "Confirm arrival");
       const dialog = await fillDialog(supervisorPage, { "Kept of 500 kg rice": "200", "Any remainder": "transit" });
       await clickButton(dialog, "Submit");
-      await waitForText(dialog.getByRole("alert"), /Already entered .*200 kg rice/);
+      await answerQuestion(supervisorPage, /Already entered .*200 kg rice/, "Cancel");
       await clickButton(dialog, "Cancel");
 
-      await waitForText(page.getByRole("alert"), /^Too few depots answer.* Call Depot 2, Depot 3\.$/);
+      await waitForText(page.getByRole("alert"), /^Too few depots answer.* Call Depot 2, Depot 3\. .*tally sheet\.$/);
       await openPage(supervisorPage, "Valley");
       await waitForText(
         supervisorPage.getByRole("region", { name: "Depots that are down" }),
@@ -96,7 +100,7 @@ it("names the depots to call in an outage, and shows other devices' pending entr
   }
   for (const page of stockPages) {
     await openPage(page, "Stock");
-    await waitForText(locateRow(page, "Stock", "rice"), /99 945 kg Receive ?Transfer ?Supply ?Write off$/);
+    await waitForText(locateRow(page, "Stock", "rice"), /99 995 kg Receive ?Transfer ?Supply ?Write off$/);
     await page.getByText("Old data: this is what the depot's computer stored").waitFor();
   }
 

@@ -3,16 +3,19 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import {
+  answerQuestion,
   assertOnScreen,
   assertVerdict,
   blockRequests,
   clickButton,
   fillDialog,
+  locateCard,
   locateRow,
   openPage,
   openReceipt,
   scanCard,
   submitDialog,
+  submitReceipt,
   waitForText,
 } from "./browser.js";
 import { startFixture } from "./fixture.js";
@@ -98,25 +101,24 @@ describeOnDevices("stock", 3, ({ node, decimalMark, openAs }) => {
     );
   });
 
-  it("warns of an equal entry that is unsent here, or that another device made meanwhile", async (test) => {
+  it("asks about an equal entry that another device made meanwhile, or that was unsent here", async (test) => {
     const page = await openAs(test, "clerk", "Stock");
-    const row = locateRow(page, "Stock", "diesel");
-    await openReceipt(page, "diesel");
-    const dialog = await fillDialog(page, { Quantity: "200" });
+    const dialog = await openReceipt(page, "diesel", { Quantity: "200" });
     await node.commitEntry({ kind: "receive", item: "diesel", quantity: 200 });
-    await clickButton(dialog, "Submit");
-    await waitForText(dialog.getByRole("alert"), /Already entered by .*Receive, 200 L diesel/);
     const unblock = await blockRequests(page, "**/v1/entries");
-    await submitDialog(page, { "Submit it anyway": true });
-
-    await openReceipt(page, "diesel");
-    await clickButton(await fillDialog(page, { Quantity: "200" }), "Submit");
-    await waitForText(dialog.getByRole("alert"), /Already entered by amina/);
     await clickButton(dialog, "Submit");
-    await clickButton(dialog, "Cancel");
+    await answerQuestion(page, /Already entered by .*receive, 200 L diesel/, "Submit it anyway");
+    await dialog.waitFor({ state: "detached" });
+
+    await submitReceipt(page, "diesel", "200");
+    await answerQuestion(page, /Already entered/, "Submit it anyway");
+    await dialog.waitFor({ state: "detached" });
     unblock();
-    await assertVerdict(page, "Receive", "Recorded");
-    await waitForText(row, /20 400 L/);
+    const cards = locateCard(page, "Receive");
+    await waitForText(cards.first(), /not sent.*Already entered by amina/i);
+    await clickButton(cards.first(), "Cancel");
+    await waitForText(cards.filter({ hasText: "Recorded", hasNotText: "Already" }), /^✓ recorded/i);
+    await waitForText(locateRow(page, "Stock", "diesel"), /20 400 L/);
   });
 
   it("pages through the entries, and searches them by card, item and number", async (test) => {

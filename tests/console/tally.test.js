@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
-import { DAY_MS, getUtcDate } from "../../crates/node/console/format.js";
 import {
   answerQuestion,
   assertVerdict,
@@ -18,7 +17,7 @@ import {
   waitForText,
 } from "./browser.js";
 import { waitUntil } from "./cluster.js";
-import { createCard, startFixture } from "./fixture.js";
+import { addDays, createCard, startFixture } from "./fixture.js";
 
 const { cluster, devices } = await startFixture();
 const [desktop, phone] = devices;
@@ -109,7 +108,7 @@ describe("a tally sheet", { concurrency: 3 }, () => {
       [{ kerosene: "6" }, null],
       [{ diesel: "1" }, /^No/],
       [{ diesel: "2" }, null],
-      [{ "Date on the sheet": getUtcDate(Date.parse(today) - DAY_MS), diesel: "10" }, null],
+      [{ "Date on the sheet": addDays(today, -1), diesel: "10" }, null],
       [{ "Date on the sheet": today, kerosene: "5" }, /^No/],
     ];
     for (const [fields, answer] of rows) {
@@ -119,6 +118,7 @@ describe("a tally sheet", { concurrency: 3 }, () => {
       await dialog.getByText(`Card ${card} of`).waitFor();
       await assertVerdict(page, `Late issue to card ${card}`, "Recorded");
     }
+    await page.getByText("A count has already allowed for 6 L kerosene").waitFor();
     assert.deepEqual([await getStock("kerosene"), await getStock("diesel")], [19_985, 19_987]);
   });
 

@@ -7,6 +7,7 @@ import {
   blockRequests,
   clickButton,
   fillDialog,
+  locateCard,
   locateRow,
   openPage,
   signIn,
@@ -112,7 +113,7 @@ describeOnDevices("transfers", 3, ({ depot, node, openAs }) => {
     await waitForText(locateRow(senderPage, "Incoming", `Return of ${waybill}`), /4 L diesel/);
   });
 
-  it("warns before a part is confirmed again while the first confirmation has no result", async (test) => {
+  it("holds a part that is confirmed again while the first confirmation has no result", async (test) => {
     const { page, waybill } = await openArrival(test, [{ item: "rice", quantity: 500 }]);
     const unblock = await blockRequests(page, "**/v1/entries");
     await submitDialog(page, { "Kept of 500 kg rice": "200", "Any remainder": "transit" });
@@ -120,10 +121,12 @@ describeOnDevices("transfers", 3, ({ depot, node, openAs }) => {
     await clickButton(row, "Confirm arrival");
     const dialog = await fillDialog(page, { "Kept of 500 kg rice": "200", "Any remainder": "transit" });
     await clickButton(dialog, "Submit");
-    await waitForText(dialog.getByRole("alert"), /Already entered by amina: Arrival from Depot \d, 200 kg rice/);
-
-    await clickButton(dialog, "Cancel");
+    await dialog.waitFor({ state: "detached" });
     unblock();
+    const repeatedCard = locateCard(page, `Arrival from Depot ${otherDepot}`).filter({ hasText: "Not sent" });
+    await waitForText(repeatedCard, /Already entered by amina: confirm, 200 kg rice/);
+    await clickButton(repeatedCard, "Cancel");
+    await repeatedCard.waitFor({ state: "detached" });
     await assertVerdict(page, `Arrival from Depot ${otherDepot}`, "Recorded");
     await waitForText(row, /200 kg arrived, 300 kg in transit/);
   });

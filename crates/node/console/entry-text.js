@@ -44,9 +44,12 @@ export function describeDetails(catalog, { entry, movements }) {
     .filter(({ kind }) => DIFFERENCE_KINDS.includes(kind))
     .map((movement) => {
       if (movement.quantity === 0) return "No difference";
+      const goods = describeLine(catalog, { ...movement, quantity: Math.abs(movement.quantity) });
+      // Such an adjustment cancels the entry's own movement.
+      if (movement.kind === "count_adjustment" && entry.kind !== "count" && !movement.is_reversal)
+        return `A count has already allowed for ${goods}`;
       const isSurplus = movement.quantity > 0 !== movement.is_reversal;
       const label = movement.kind === "transit_loss" ? "Lost in transit" : isSurplus ? "Surplus" : "Shortage";
-      const goods = describeLine(catalog, { ...movement, quantity: Math.abs(movement.quantity) });
       return `${label}${movement.is_reversal ? ", now undone" : ""}: ${goods}`;
     });
   const reason = entry.reason_code ?? entry.loss_reason;

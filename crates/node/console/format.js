@@ -152,22 +152,6 @@ export function formatDate(isoDate) {
 
 /**
  * @param {number} unixMs
- * @returns {string} The ISO date in UTC, which the ledger uses.
- */
-export function getUtcDate(unixMs) {
-  return new Date(unixMs).toISOString().slice(0, 10);
-}
-
-/**
- * @param {number} unixMs
- * @returns {string} The ISO date in the device's time zone, which is the one that people write on a sheet.
- */
-export function getLocalDate(unixMs) {
-  return getUtcDate(unixMs - new Date(unixMs).getTimezoneOffset() * 60_000);
-}
-
-/**
- * @param {number} unixMs
  * @returns {string}
  */
 export function formatTime(unixMs) {

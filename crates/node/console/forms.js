@@ -11,18 +11,6 @@ import { describeError } from "./polling.js";
 export const LOSS_REASONS = ["damaged", "stolen", "missing", "expired", "cold_chain", "other"];
 
 /**
- * @param {boolean} [isChecked]
- * @returns {{element: HTMLElement, getValue: () => true | undefined}} The checkbox for `ignore_later_counts`.
- */
-export function createIgnoreCountsInput(isChecked = false) {
-  const input = createElement("input", { type: "checkbox", checked: isChecked });
-  return {
-    element: createElement("label", { className: "checkbox" }, input, "Ignore later counts"),
-    getValue: () => input.checked || undefined,
-  };
-}
-
-/**
  * @param {[value: string, label: string][]} options
  * @returns {HTMLSelectElement} It has no default, so that a value is never recorded by omission.
  */

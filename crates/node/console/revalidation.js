@@ -1,6 +1,6 @@
 /** @file Keeps checking applied entries with the node, because another device may reverse or flag them. */
 
-import { isQuestion } from "./api.js";
+import { hasStatus, isQuestion } from "./api.js";
 import { CardChecks } from "./card-checks.js";
 import { convertToChanges } from "./delivery.js";
 import { hasWaybill, isIssue } from "./entry.js";
@@ -169,11 +169,15 @@ export class Revalidation extends EventTarget {
    */
   async #checkLostEntry({ id, request, submission }) {
     const reversal = { kind: "reverse", target_sequence: Number(submission?.sequence) };
-    const { rejection_code: code, reason } = await this.#api.predictOutcome(reversal).catch((error) => {
-      // The node asks only about an entry that it could still reverse.
-      if (!isQuestion(error)) throw error;
-      return { rejection_code: null, reason: null };
-    });
+    let prediction;
+    try {
+      prediction = await this.#api.predictOutcome(reversal);
+    } catch (error) {
+      if (!hasStatus(error, 422, 503)) throw error;
+      // The node asks only about an entry that it could still reverse. A refusal leaves only this entry in doubt.
+      return isQuestion(error);
+    }
+    const { rejection_code: code, reason } = prediction;
     if (code === "already_reversed")
       await this.#queue.updateEntry(id, () => ({ state: "reversed", reason: reason ?? "" }));
     return code !== "not_reversible" || !isIssue(request);

@@ -45,7 +45,6 @@
  * @property {string} [loss_reason]
  * @property {string} [reason_code]
  * @property {Quantity} [book_quantity]
- * @property {boolean} [ignore_later_counts]
  * @property {string} [occurred_on]
  * @property {boolean} [is_counted]
  * @property {number[]} [counted_sequences]
