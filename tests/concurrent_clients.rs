@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 use slotledger_ceremony::NODE_CONFIG_FILE;
 use slotledger_client::{Client, ClientError, encode_path_segment};
 use slotledger_cluster::ClusterOptions;
+use slotledger_http_api::MAX_SERIES_LENGTH;
 use slotledger_ledger::Catalog;
 
 const CLIENT_COUNT: u64 = 32;
@@ -203,6 +204,12 @@ fn every_kind_of_request_at_once_stops_no_node_and_stays_within_its_memory() {
         let threads = Vec::from_iter(clients.map(|(index, client)| scope.spawn(move || run_client(index, client))));
         threads.into_iter().map(|thread| thread.join().unwrap()).sum()
     });
+
+    // Each of these entries gets a question, so the reply has over 10 MB.
+    let counts = vec![json!({"kind": "count", "item": "diesel", "quantity": 1}); MAX_SERIES_LENGTH];
+    let predictions = cluster.get_client(0).predict_series(&counts).unwrap();
+    let questions = predictions.iter().filter_map(|prediction| prediction.refusal.as_ref()?.question.as_ref());
+    assert_eq!(questions.count(), MAX_SERIES_LENGTH);
 
     cluster.ensure_no_exits().unwrap();
     let mut file_names =

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_ledger::{Date, LotCode, WaybillView};
 use utoipa::ToSchema;
 
-/// The reply to `GET /v1/stocktake`. It includes the effects of the node's pending entries, whose goods have moved.
+/// The reply to `GET /v1/stocktake`. It includes the effects of the node's pending entries.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Stocktake {
     /// Today's date.

@@ -42,7 +42,7 @@ pub(crate) struct Shared {
     /// One for each running request for notes.
     pub notes_permits: Semaphore,
     /// Held by the running prediction of a series, which needs several MiB.
-    pub series_permit: Semaphore,
+    pub series_permit: Arc<Semaphore>,
     pub driver: Driver,
     pub write_queue: Arc<WriteQueue>,
     pub metrics: Metrics,

@@ -1,9 +1,15 @@
 //! The outcomes that entries would have, without recording or transmitting them.
 
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use async_stream::try_stream;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::response::Response;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use slotledger_http_api::{
@@ -19,11 +25,12 @@ use super::entry_reply::describe_movements;
 use super::extract::{JsonObject, SharedState, read_body};
 use super::problem::{Problem, QueryError, query_snapshot};
 use super::reading::{ReadParameters, ReadReply, Readable};
+use super::row_stream::stream_rows;
 use crate::shared::Shared;
 use crate::storage::Reader;
 
-/// The number of entries of a series that are predicted while other requests wait.
-const SERIES_STEP_LENGTH: usize = 50;
+/// The time after which the prediction of a series lets other requests run.
+const SERIES_STEP_DURATION: Duration = Duration::from_millis(5);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -31,7 +38,7 @@ struct SeriesRequest<'a> {
     /// The entries without `id`, in the order of their submission.
     #[serde(borrow)]
     #[schema(value_type = Vec<EntryRequest>, max_items = 20_000)]
-    entries: Vec<&'a RawValue>,
+    entries: &'a RawValue,
 }
 
 /// The predicted effect of one entry.
@@ -78,40 +85,54 @@ pub(super) async fn predict_series(
     Extension(principal): Extension<Principal>,
     readable: Readable,
     body: Body,
-) -> Result<ReadReply<Predictions>, Problem> {
-    let _permit = (shared.series_permit.try_acquire())
+) -> Result<Response, Problem> {
+    let permit = (Arc::clone(&shared.series_permit).try_acquire_owned())
         .map_err(|_| Problem::unavailable("the node predicts one series at a time"))?;
-    let bytes = read_body(body, MAX_SERIES_BYTES).await?;
-    let SeriesRequest { entries } = serde_json::from_slice(&bytes).map_err(|error| {
-        let status = if error.is_data() { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::BAD_REQUEST };
-        Problem::new(status, format!("the body is not a JSON object with the array entries: {error}"))
-    })?;
-    if entries.len() > MAX_SERIES_LENGTH {
-        let detail = format!("the series has {} entries, and the limit is {MAX_SERIES_LENGTH}", entries.len());
-        return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
+    let entries = parse_series(&read_body(body, MAX_SERIES_BYTES).await?)?;
+    for (index, entry) in entries.iter().enumerate() {
+        let result = JsonObject::from_slice(entry.get().as_bytes()).and_then(|it| parse_draft(&shared, it, &principal));
+        result.map_err(|problem| Problem::unprocessable(format!("entries[{index}]: {}", problem.document.detail)))?;
     }
-    let (snapshot, mut series) = query_snapshot(&shared, |view, reader| {
-        let snapshot = readable.read_shared_state(&shared, view)?;
-        Ok((snapshot, shared.replica.lock().start_series(view, reader)?))
+    let (head, mut series) = query_snapshot(&shared, |view, reader| {
+        let head = readable.read_shared_state(&shared, view)?.create_reply(Predictions { predictions: Vec::new() });
+        Ok((head, shared.replica.lock().start_series(view, reader)?))
     })
     .await?;
-    let mut predictions = Vec::with_capacity(entries.len());
-    for entries in entries.chunks(SERIES_STEP_LENGTH) {
-        query_snapshot(&shared, |view, reader| {
-            for entry in entries {
-                predictions.push(match predict_next_entry(&shared, view, reader, &mut series, entry, &principal) {
+    // The questions of a long series would not fit in memory together.
+    let predictions = try_stream! {
+        let (_permit, mut step_start) = (permit, Instant::now());
+        for entry in entries {
+            yield query_snapshot(&shared, |view, reader| {
+                match predict_next_entry(&shared, view, reader, &mut series, &entry, &principal) {
                     Err(QueryError::Refused(Problem { document, .. })) if document.status < 500 => {
-                        Prediction { refusal: Some(*document), ..Prediction::default() }
+                        Ok(Prediction { refusal: Some(*document), ..Prediction::default() })
                     }
-                    result => result?,
-                });
+                    result => result,
+                }
+            })
+            .await?;
+            if step_start.elapsed() >= SERIES_STEP_DURATION {
+                tokio::task::yield_now().await;
+                step_start = Instant::now();
             }
-            Ok(())
-        })
-        .await?;
-        tokio::task::yield_now().await;
+        }
+    };
+    stream_rows(head, "predictions", predictions).await
+}
+
+fn parse_series(bytes: &[u8]) -> Result<Vec<Box<RawValue>>, Problem> {
+    let describe_error = |error: serde_json::Error| {
+        let status = if error.is_data() { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::BAD_REQUEST };
+        Problem::new(status, format!("the body is not a JSON object with the array entries: {error}"))
+    };
+    let SeriesRequest { entries } = serde_json::from_slice(bytes).map_err(describe_error)?;
+    // Counting first keeps a body of tiny elements from becoming millions of allocations.
+    let entry_count = serde_json::from_str::<Vec<IgnoredAny>>(entries.get()).map_err(describe_error)?.len();
+    if entry_count > MAX_SERIES_LENGTH {
+        let detail = format!("the series has {entry_count} entries, and the limit is {MAX_SERIES_LENGTH}");
+        return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
     }
-    Ok(snapshot.create_reply(Predictions { predictions }))
+    serde_json::from_str(entries.get()).map_err(describe_error)
 }
 
 fn predict_next_entry(

@@ -29,7 +29,7 @@ fn series_predicts_what_its_submission_yields_and_records_nothing() {
         create_issue(30),
         create_receipt("gold", 1),
         json!({"kind": "write_off", "item": "rice", "quantity": 1}),
-        json!({"kind": "receive", "quantity": []}),
+        json!({"kind": "receive", "quantity": 1}),
         json!({"kind": "receive", "item": "amoxicillin", "quantity": 9, "lot": "A", "expires_on": "2099-01-01"}),
         json!({"kind": "issue", "item": "amoxicillin", "quantity": 9, "lot": "A", "recipient": "clinic-1"}),
     ];
@@ -67,6 +67,8 @@ fn series_may_reach_its_limit_and_not_exceed_it() {
     assert_eq!(applied_count, MAX_SERIES_LENGTH);
     entries.push(create_receipt("rice", 1));
     predict_series(node, CLERK, json!(entries)).assert_problem(413, "the limit is 20000");
+    let entries = json!([create_receipt("rice", 1), {"kind": "receive", "quantity": []}]);
+    predict_series(node, CLERK, entries).assert_problem(422, "entries[1]: quantity");
     predict_series(node, CLERK, json!("rice")).assert_problem(422, "array entries");
 }
 

@@ -1,0 +1,29 @@
+# A node on a read-only root
+
+A stress test ran nodes as containers and read-only Raspberry Pi images do. It found three dependencies on the host that no page stated.
+`tests/containers.rs` and the node's storage tests cover them.
+
+## The vote record on an overlay in memory
+
+`statfs` reports overlayfs, not the tmpfs below it, so the node started. Each boot copied the record up again, and after a power cut of all
+nodes every disk counted as lost.
+
+| Option | Result |
+|---|---|
+| Refuse every overlay beside a data directory elsewhere | Also refuses an ordinary container, whose upper layer is on a disk |
+| Warn of a copied record | The warning comes after the power cut |
+| Read `upperdir` from `/proc/self/mountinfo` | Needs `/proc`, and the path is not visible inside a container |
+| `FS_IOC_FIEMAP`, which an overlay passes to its upper layer (chosen) | tmpfs has no extents and refuses it. An overlay on the test machine's disk is accepted. |
+
+A disk file system on a RAM device, such as ext4 on zram, still passes.
+
+## A search stopped the node
+
+A search by `id_prefix` and `item` sorts all matches. From about 60,000 on, SQLite spills to a temporary file, and found no writable directory.
+Rewriting that query would leave the sorts of migrations and `restore`. `temp_store = MEMORY` would put an unbounded sort inside the 64 MiB.
+The temporary directory is now the data directory.
+
+## No `/proc`
+
+`atomic-write-file` links an unnamed temporary file through `/proc/self/fd`. That broke the vote record, and `keygen` and `export` too. The feature
+is off now. A killed process can leave a named temporary file, which the node and `export` remove at their next start.
