@@ -4,7 +4,7 @@ mod common;
 
 use common::{create_fault, create_scenario, create_settings, play_checked};
 use slotledger_core_api::{Options, State};
-use slotledger_ledger::{EntryKind, EntryRequest};
+use slotledger_ledger::{EncodedEntry, EntryKind, EntryRequest, Ledger};
 use slotledger_replica::{Refusal, StaleReason};
 use slotledger_scenario::{FaultKind, Figures, SECOND_US, Scenario, Selection};
 use slotledger_sim::officers::{Change, Officers};
@@ -80,6 +80,13 @@ fn no_node_is_ready_after_an_outage_until_the_ledger_has_the_new_date() {
     assert_eq!(get_state(&simulation, 0), State::Ready);
 }
 
+/// Returns the entry of `kind` for the first item. A count states that every document is booked.
+fn encode_entry(ledger: &Ledger, kind: EntryKind, quantity: u64) -> EncodedEntry {
+    let request = EntryRequest::with_item(kind, &ledger.catalog().items[0].code, quantity);
+    let has_unbooked_documents = (kind == EntryKind::Count).then_some(false);
+    ledger.resolve_request(&EntryRequest { has_unbooked_documents, ..request }).unwrap()
+}
+
 /// Returns the ledger's day at the commit of a count that each of four depots accepted in a stall. During that stall,
 /// `stopped_depots` are switched off, and the clocks of `advanced_depots` advance by three days.
 fn list_count_days(stopped_depots: &[u16], advanced_depots: &[u16], seed: u64) -> Vec<u16> {
@@ -89,9 +96,7 @@ fn list_count_days(stopped_depots: &[u16], advanced_depots: &[u16], seed: u64) -
     let mut simulation = Simulation::new(&scenario, &create_settings(seed)).unwrap();
     simulation.run_until(70 * SECOND_US);
     let ledger = simulation.get_ledger(0).unwrap().clone();
-    let create_entry = |kind, quantity: u64| {
-        ledger.resolve_request(&EntryRequest::with_item(kind, &ledger.catalog().items[0].code, quantity)).unwrap()
-    };
+    let create_entry = |kind, quantity: u64| encode_entry(&ledger, kind, quantity);
     for depot in 0..4 {
         for (id, kind, quantity) in
             [("a", EntryKind::Receive, 1), ("b", EntryKind::Count, 70), ("c", EntryKind::Receive, 7)]
@@ -132,8 +137,11 @@ fn count_that_is_in_a_block_at_a_power_cut_commits_under_the_new_date() {
         for time_ms in (50_000..60_000).step_by(100) {
             simulation.run_until(time_ms * 1000);
             let ledger = simulation.get_ledger(0).unwrap().clone();
-            let count = EntryRequest::with_item(EntryKind::Count, &ledger.catalog().items[0].code, time_ms as u64);
-            _ = simulation.submit_entry(0, format!("c{time_ms}"), ledger.resolve_request(&count).unwrap());
+            _ = simulation.submit_entry(
+                0,
+                format!("c{time_ms}"),
+                encode_entry(&ledger, EntryKind::Count, time_ms as u64),
+            );
         }
         simulation.run_until(60 * SECOND_US - 1);
         let ledgers = (0..7).map(|node| simulation.get_ledger(node).unwrap());
@@ -163,8 +171,7 @@ fn restart_at_a_wrong_clock_delays_no_new_entry_and_its_pending_count_by_under_a
     (0..3).for_each(|node| simulation.set_clock_error(node, 3));
     simulation.run_until(400 * SECOND_US);
     let ledger = simulation.get_ledger(0).unwrap().clone();
-    let create_entry =
-        |kind| ledger.resolve_request(&EntryRequest::with_item(kind, &ledger.catalog().items[0].code, 7_u64)).unwrap();
+    let create_entry = |kind| encode_entry(&ledger, kind, 7);
     simulation.submit_entry(0, "count".into(), create_entry(EntryKind::Count)).unwrap();
     simulation.run_until(400 * SECOND_US + 20_000);
     simulation.restart_node(0);
