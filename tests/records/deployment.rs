@@ -3,8 +3,10 @@
 use std::fs;
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Output;
+use std::sync::Mutex;
 
 use serde_json::Value;
+use slotledger_client::Client;
 use slotledger_cluster::find_free_addresses;
 use tempfile::TempDir;
 
@@ -13,12 +15,16 @@ use crate::fixture::{BackgroundProcess, create_command, expect_success, wait_unt
 pub const DEPOT_COUNT: usize = 4;
 pub const CLERK: &str = "Amina";
 pub const SUPERVISOR: &str = "Bao";
+/// A command without a terminal prints this after a question.
+const QUESTION_MARKER: &str = "Repeat the command with the options";
 
 pub struct Deployment {
     nodes: Vec<Option<BackgroundProcess>>,
     medium: Option<BackgroundProcess>,
     addresses: Vec<SocketAddr>,
     directory: TempDir,
+    /// The error output of each command that has met a question.
+    pub questions: Mutex<Vec<String>>,
 }
 
 impl Deployment {
@@ -26,7 +32,7 @@ impl Deployment {
     pub fn start(start_date: &str, register: &[u8]) -> Self {
         let (directory, addresses) = (tempfile::tempdir().unwrap(), find_free_addresses(DEPOT_COUNT).unwrap());
         let nodes = (0..DEPOT_COUNT).map(|_| None).collect();
-        let mut deployment = Self { nodes, medium: None, addresses, directory };
+        let mut deployment = Self { nodes, medium: None, addresses, directory, questions: Mutex::default() };
         let run = |command_line: &str| expect_success(deployment.run_offline(command_line));
         deployment.write_file("catalog.toml", include_str!("../data/cooperative.toml"));
         deployment.write_file("register.xlsx", register);
@@ -84,7 +90,26 @@ impl Deployment {
     }
 
     pub fn run_offline(&self, command_line: &str) -> Output {
-        create_command(self.directory.path()).args(command_line.split_whitespace()).output().unwrap()
+        let output = create_command(self.directory.path()).args(command_line.split_whitespace()).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr).into_owned();
+        self.questions.lock().unwrap().extend(message.contains(QUESTION_MARKER).then_some(message));
+        output
+    }
+
+    pub fn connect(&self, depot: usize, user: &str) -> Client {
+        let token = fs::read_to_string(self.directory.path().join(format!("{depot}/{user}.token"))).unwrap();
+        Client::new(&format!("http://{}", self.addresses[depot]), token.trim()).unwrap()
+    }
+
+    /// States `date` at every depot, in place of their wall clocks, and waits until the ledger has it.
+    pub fn set_today(&self, date: &str) {
+        for depot in 0..DEPOT_COUNT {
+            expect_success(self.run_command(depot, SUPERVISOR, &format!("date set {date} 08:00")));
+        }
+        for client in (0..DEPOT_COUNT).map(|depot| self.connect(depot, CLERK)) {
+            let has_date = || (client.get_status().ok()?.date.to_string() == date).then_some(());
+            wait_until(&format!("the ledger's date is {date}"), has_date);
+        }
     }
 
     /// Runs a command with `user`'s token at `depot`.

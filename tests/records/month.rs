@@ -1,13 +1,15 @@
-//! A cooperative's month, through the documented commands only. Every expected figure is computed from the inputs.
+//! A cooperative's month, through the documented commands and API only. It meets one question for each stocktake and no
+//! other. Every expected figure is computed from the inputs.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::thread;
 
 use rust_xlsxwriter::Workbook;
+use serde_json::{Value, json};
 
 use crate::deployment::{CLERK, DEPOT_COUNT, Deployment, SUPERVISOR};
-use crate::fixture::{expect_failure, expect_success};
+use crate::fixture::{commit_entry, expect_failure, expect_success};
 
 const DEPOT_NAMES: [&str; DEPOT_COUNT] = ["Lakeside", "Mill Road", "Hilltop", "Ford"];
 const HOUSEHOLD_COUNT: usize = 20_000;
@@ -21,6 +23,11 @@ const WRONG_HOUSEHOLD: usize = 104;
 const TALLY_HOUSEHOLDS: [usize; 3] = [1, 201, 205];
 /// It collects rice on paper at Hilltop, which is booked in April.
 const LATE_HOUSEHOLD: usize = 202;
+/// It collects rice at Ford during the stocktake.
+const STOCKTAKE_HOUSEHOLD: usize = 203;
+/// Ford books this delivery of rice in April, although its count in March has seen it.
+const LATE_DELIVERY_KG: f64 = 50.0;
+const COUNTED_RICE_KG: f64 = 1499.5;
 const RICE_KG_PER_PERSON: f64 = 12.0;
 const OIL_L_PER_PERSON: f64 = 0.75;
 
@@ -55,8 +62,9 @@ fn a_cooperative_runs_a_month_and_accounts_for_every_unit() {
         })
         .collect();
     let register = create_workbook(&format!("Card Number,Head of household,Household size,Home depot\n{rows}"));
-    // The ledger's date is ahead of every wall clock, so only the officers move it.
+    // The ledger's date is ahead of every wall clock, so only the supervisors' statements move it.
     let mut valley = Deployment::start("2099-03-01", &register);
+    valley.set_today("2099-03-01");
     thread::scope(|scope| {
         for depot in 0..DEPOT_COUNT {
             let valley = &valley;
@@ -66,8 +74,12 @@ fn a_cooperative_runs_a_month_and_accounts_for_every_unit() {
     serve_a_visitor_and_a_wrong_card(&valley);
     send_a_convoy(&valley);
     hand_out_on_paper(&mut valley);
-    recall_a_lot_and_count(&valley);
-    book_a_tally_in_the_next_month(&valley);
+    recall_a_lot(&valley);
+    count_on_a_sheet(&valley);
+    count_through_the_api(&valley);
+    book_documents_in_the_next_month(&valley);
+    let questions = valley.questions.lock().unwrap().clone();
+    assert!(matches!(&questions[..], [question] if question.contains("--has-unbooked-documents")), "{questions:#?}");
 
     // The archive is Ford's, so the other depots' submitters come from the blocks and not from their nodes.
     expect_success(valley.run_command(3, CLERK, "export archive ledger.archive"));
@@ -134,36 +146,75 @@ fn hand_out_on_paper(valley: &mut Deployment) {
     expect_success(valley.run_command(1, CLERK, "submit receive oil 1 tin --no-wait"));
     valley.wait_for_readiness(1, false);
     valley.start_nodes();
+    valley.set_today("2099-03-05");
     let rows = TALLY_HOUSEHOLDS.map(|index| {
         let size = get_size(index);
         format!("{},{},{},x\n", get_card(index), size * RICE_KG_PER_PERSON, size * OIL_L_PER_PERSON)
     });
-    let titles = "Tally sheet: Mill Road\nDate,1 March 2099\nCard number,rice (kg),Vegetable oil (l),Signature";
+    let titles = "Tally sheet: Mill Road\nDate,4 March 2099\nCard number,rice (kg),Vegetable oil (l),Signature";
     let tally = create_workbook(&format!("{titles}\n{}", rows.concat()));
-    let output = valley.import_file(1, SUPERVISOR, "tally.xlsx", &tally);
-    expect_failure(output.clone(), "line 4: the row equals entry");
-    expect_failure(output, "invalid rows (1)");
-    let import_as_second_collection = |user| valley.run_command(1, user, "import tally.xlsx --matching-rows book");
-    expect_failure(import_as_second_collection(CLERK), "requires a supervisor token; nothing was imported");
+    expect_failure(valley.import_file(1, CLERK, "tally.xlsx", &tally), "requires a supervisor token");
     expect_failure(valley.import_file(0, SUPERVISOR, "tally.xlsx", &tally), "depot is Mill Road");
     let mistyped_tally = format!("{titles}\n{}SV-0400-99999,12,,\n", rows.concat());
     expect_failure(
         valley.import_file(1, SUPERVISOR, "tally.csv", mistyped_tally),
         "line 7: card SV-0400-99999 is not in",
     );
-    expect_success(import_as_second_collection(SUPERVISOR));
+    expect_success(valley.import_file(1, SUPERVISOR, "tally.xlsx", &tally));
 }
 
-fn recall_a_lot_and_count(valley: &Deployment) {
+fn recall_a_lot(valley: &Deployment) {
     valley.submit_entry(2, CLERK, "issue AMOX-250 900 --recipient Sainte-Thérèse");
     valley.apply_operation("recall-lot AMOX-250 AMX2409C");
     valley.submit_entry(2, SUPERVISOR, "write_off AMOX-250 1200 --lot AMX2409C --reason-code recalled");
-    let count = "Product code,Bin location,Physical QOH (kg),Reason\nrice,A1,1000,scooping loss\nrice,B2,499.5,\n";
-    expect_success(valley.import_file(3, SUPERVISOR, "count.csv", count));
 }
 
-fn book_a_tally_in_the_next_month(valley: &Deployment) {
+/// Ford counts its rice, and issues more of it before the sheet is typed in.
+fn count_on_a_sheet(valley: &Deployment) {
+    let sheet = expect_success(valley.run_command(3, SUPERVISOR, "stocktake open"));
+    let mut rows = Vec::from_iter(sheet.lines().map(|line| Vec::from_iter(line.split(',').map(str::to_owned))));
+    let quantity_index = rows[0].iter().position(|name| name == "quantity").unwrap();
+    rows.iter_mut().find(|row| row[1] == "rice").unwrap()[quantity_index] = (COUNTED_RICE_KG * 1000.0).to_string();
+    let ration = get_size(STOCKTAKE_HOUSEHOLD) * RICE_KG_PER_PERSON;
+    valley.submit_entry(3, CLERK, &format!("issue rice {ration} kg --household {}", get_card(STOCKTAKE_HOUSEHOLD)));
+    let sheet = Vec::from_iter(rows.iter().map(|row| row.join(","))).join("\n");
+    expect_failure(valley.import_file(3, SUPERVISOR, "count.csv", sheet), "--has-unbooked-documents true");
+    expect_success(valley.run_command(3, SUPERVISOR, "import count.csv --has-unbooked-documents true"));
+}
+
+/// A program at Mill Road counts everything, and finds no difference. Only its first request meets a question.
+fn count_through_the_api(valley: &Deployment) {
+    let client = valley.connect(1, SUPERVISOR);
+    let sheet: Value = client.read("/v1/stocktake", &[]).unwrap();
+    let rows = sheet["rows"].as_array().unwrap();
+    assert_eq!(rows.len(), 4, "{sheet}");
+    let mut answer = None;
+    for (index, row) in rows.iter().enumerate() {
+        let (id, mut count) = (
+            format!("count-{index}"),
+            json!({
+                "kind": "count", "item": row["item"], "lot": row["lot"], "quantity": row["book_quantity"],
+                "after_sequence": sheet["after_sequence"],
+            }),
+        );
+        let fields = answer.get_or_insert_with(|| {
+            let error = client.submit_entry(&id, &count, 0).unwrap_err();
+            let question = error.get_question().filter(|question| question.code == "unbooked_documents").unwrap();
+            question.answers.iter().find(|it| it.fields["has_unbooked_documents"] == false).unwrap().fields.clone()
+        });
+        count.as_object_mut().unwrap().extend(fields.clone());
+        assert!(commit_entry(&client, &id, &count).is_applied());
+    }
+}
+
+fn book_documents_in_the_next_month(valley: &Deployment) {
     valley.apply_operation("set-date 2099-04-02");
+    valley.set_today("2099-04-02");
+    valley.submit_entry(
+        3,
+        CLERK,
+        &format!("receive rice {LATE_DELIVERY_KG} kg --occurred-on 2099-03-03 --supplier WFP"),
+    );
     let (card, ration) = (get_card(LATE_HOUSEHOLD), get_size(LATE_HOUSEHOLD) * RICE_KG_PER_PERSON);
     let tally = format!("id,kind,item,Quantity (kg),Card number,Date\nS2-1,issue,rice,{ration},{card},2099-03-30\n");
     expect_success(valley.import_file(2, SUPERVISOR, "tally-late.csv", tally));
@@ -183,20 +234,20 @@ fn list_handovers(item: &str) -> Vec<(usize, usize, f64)> {
     let ration = if item == "rice" { RICE_KG_PER_PERSON } else { OIL_L_PER_PERSON };
     let households = (COUNTER_HOUSEHOLDS.map(|index| (index % DEPOT_COUNT, index)))
         .chain(TALLY_HOUSEHOLDS.map(|index| (1, index)))
-        .chain((item == "rice").then_some((2, LATE_HOUSEHOLD)));
+        .chain([(2, LATE_HOUSEHOLD), (3, STOCKTAKE_HOUSEHOLD)].into_iter().filter(|_| item == "rice"));
     let handovers = households.map(|(depot, index)| (depot, index, get_size(index) * ration));
     handovers.chain((item == "rice").then_some((0, VISITOR, 7.5))).collect()
 }
 
-/// Returns the quantity of `item` that `depot` booked as issued in March.
-fn sum_booked_issues(item: &str, depot: usize) -> f64 {
-    let handovers =
-        list_handovers(item).into_iter().filter(|handover| handover.0 == depot && handover.1 != LATE_HOUSEHOLD);
-    handovers.map(|handover| handover.2).sum()
+/// Returns the quantity of `item` that `depot` handed over in March.
+fn sum_issues(item: &str, depot: usize) -> f64 {
+    list_handovers(item).into_iter().filter(|handover| handover.0 == depot).map(|handover| handover.2).sum()
 }
 
+/// Returns the difference that Ford's count found, before the late delivery explained a part of it.
 fn get_count_difference() -> f64 {
-    1000.0 + 499.5 - (60.0 * 25.0 + 500.0 - sum_booked_issues("rice", 3))
+    let later_issue = get_size(STOCKTAKE_HOUSEHOLD) * RICE_KG_PER_PERSON;
+    COUNTED_RICE_KG - (60.0 * 25.0 + 500.0 - (sum_issues("rice", 3) - later_issue))
 }
 
 fn check_distribution(valley: &Deployment) {
@@ -227,11 +278,10 @@ fn check_monthly_report(valley: &Deployment) {
     for (item, scale, delivery, transfers) in items {
         let mut rows = Vec::from_iter(transfers.into_iter().enumerate().map(|(depot, (transfer_in, transfer_out))| {
             let select = |key, figure| if (item, depot) == key { figure } else { 0.0 };
-            let received = delivery + select(("oil", 1), 4.0);
-            let issued =
-                if item == "AMOX-250" { select(("AMOX-250", 2), 900.0) } else { sum_booked_issues(item, depot) };
+            let received = delivery + select(("oil", 1), 4.0) + select(("rice", 3), LATE_DELIVERY_KG);
+            let issued = if item == "AMOX-250" { select(("AMOX-250", 2), 900.0) } else { sum_issues(item, depot) };
             let (written_off, adjustment) =
-                (select(("AMOX-250", 2), 1200.0), select(("rice", 3), get_count_difference()));
+                (select(("AMOX-250", 2), 1200.0), select(("rice", 3), get_count_difference() - LATE_DELIVERY_KG));
             let closing = received + transfer_in - transfer_out - issued - written_off + adjustment;
             [
                 received,
@@ -253,9 +303,9 @@ fn check_monthly_report(valley: &Deployment) {
     let columns =
         "item,received,transfer_in,transfer_out,issued,written_off,count_adjustment,closing,transit_loss,in_transit";
     assert_eq!(read_report(valley, "report monthly --month 2099-03", columns), expected_rows);
-    let late_quantity = get_size(LATE_HOUSEHOLD) * RICE_KG_PER_PERSON * 1000.0;
+    let april_quantity = get_size(LATE_HOUSEHOLD) * RICE_KG_PER_PERSON * 1000.0;
     let april_rows = read_report(valley, "report monthly --month 2099-04 --depot hilltop", "issued,issued_late");
-    assert_eq!(april_rows[0], format!("{},{late_quantity}", 2.0 * late_quantity));
+    assert_eq!(april_rows[0], format!("{april_quantity},0"));
 }
 
 fn check_recall(valley: &Deployment) {
@@ -298,10 +348,14 @@ fn check_exceptions(valley: &Deployment) {
     expected_rows.extend([
         operation(),
         format!("write_off,Hilltop,,1200,recalled,{SUPERVISOR}"),
-        format!("count_difference,Ford,,{},scooping_loss,{SUPERVISOR}", get_count_difference()),
+        format!("count_difference,Ford,,{},,{SUPERVISOR}", get_count_difference()),
     ]);
     let columns = "exception,depot_name,household,quantity,reason,submitted_by";
     assert_eq!(read_report(valley, "report exceptions --month 2099-03", columns), expected_rows);
-    let expected_rows = [operation(), format_late_issue("Hilltop", LATE_HOUSEHOLD, RICE_KG_PER_PERSON)];
+    let expected_rows = [
+        operation(),
+        format!("reclassification,Ford,,-{LATE_DELIVERY_KG},,{CLERK}"),
+        format_late_issue("Hilltop", LATE_HOUSEHOLD, RICE_KG_PER_PERSON),
+    ];
     assert_eq!(read_report(valley, "report exceptions --month 2099-04", columns), expected_rows);
 }

@@ -75,8 +75,10 @@ impl Story {
                              Amoxicillin;300;AX-7;31/12/2099;opening\n";
         self.cluster.write_file("opening.csv", opening_stock);
         assert!(
-            expect_success(self.cluster.run_command_line(0, "import opening.csv"))
-                .starts_with("2 applied, 0 imported earlier")
+            expect_success(
+                self.cluster.run_command_line(0, "import opening.csv --has-unbooked-documents false --counted-at end")
+            )
+            .starts_with("2 applied, 0 imported earlier")
         );
         let reply = expect_applied(self.cluster.commit_entry(0, "first-issue", &create_issue(18, 10)));
         assert!(
@@ -199,7 +201,9 @@ impl Story {
     fn count_and_audit(&self, date: Date) {
         self.cluster
             .write_file("count.csv", "id,kind,item,quantity,reason_code\nclosing,count,rice,675,scooping loss\n");
-        expect_success(self.cluster.run_command_line(0, "import count.csv"));
+        expect_success(
+            self.cluster.run_command_line(0, "import count.csv --has-unbooked-documents false --counted-at end"),
+        );
         expect_success(self.cluster.run_command_line(0, "export archive ledger.archive"));
         let receipt = expect_success(self.cluster.run_command_line(0, "export receipt --id next-period"));
 
