@@ -239,12 +239,19 @@ describe("duplicates", { concurrency: 2 }, () => {
       await waitUntil(async () => assert.equal(await node.getUsedQuantity(card, "rice"), 5));
       await node.kill();
       await rm(node.dataDirectory, { recursive: true });
+      // The check of an entry without an id is repeated after a 503, although the height stands still.
+      let refusalCount = 0;
+      await page.route("**/v1/predictions*", (route) =>
+        route.request().postDataJSON().kind === "reverse" && refusalCount++ < 6
+          ? route.fulfill({ status: 503, json: {} })
+          : route.fallback(),
+      );
       node.start();
       unblock();
       await clickButton(page.getByRole("dialog"), "Cancel");
       await openPage(page, "Entries");
       for (const subject of ["Receive", "Count", `Late issue to card ${card}`])
-        await assertVerdict(page, subject, "Recorded");
+        await waitForText(locateCard(page, subject), /^✓ recorded/i);
       await page.reload();
       await waitForText(locateRow(page, "Entries", `card ${card}`), /Recorded/);
       assert.equal(await locateRow(page, "Entries", "Unknown").count(), 0);

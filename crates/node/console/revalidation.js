@@ -165,7 +165,7 @@ export class Revalidation extends EventTarget {
 
   /**
    * @param {QueueEntry} entry One whose reversal the node may not list.
-   * @returns {Promise<boolean>} Whether the node can tell if it was reversed.
+   * @returns {Promise<boolean | null>} Whether the node can tell if it was reversed; `null` if it must be asked again.
    */
   async #checkLostEntry({ id, request, submission }) {
     const reversal = { kind: "reverse", target_sequence: Number(submission?.sequence) };
@@ -173,7 +173,8 @@ export class Revalidation extends EventTarget {
     try {
       prediction = await this.#api.predictOutcome(reversal);
     } catch (error) {
-      if (!hasStatus(error, 422, 503)) throw error;
+      if (hasStatus(error, 503)) return null;
+      if (!hasStatus(error, 422)) throw error;
       // The node asks only about an entry that it could still reverse. A refusal leaves only this entry in doubt.
       return isQuestion(error);
     }
@@ -259,6 +260,7 @@ export class Revalidation extends EventTarget {
     const results = await Promise.all(lostEntries.map((entry) => this.#checkLostEntry(entry)));
 
     for (const entry of entries.filter((candidate) => !deferredEntries.includes(candidate))) {
+      if (results[lostEntries.indexOf(entry)] === null) continue;
       const isConclusive = outdatedEntries.includes(entry)
         ? (results[lostEntries.indexOf(entry)] ?? true)
         : (this.#checks.get(entry.id)?.isConclusive ?? false);
