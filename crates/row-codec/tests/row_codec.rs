@@ -72,6 +72,9 @@ fn measure_row_bytes(model: &RowModel, batches: &[Batch]) -> f64 {
 fn entries_of_every_kind_round_trip_under_every_model() {
     let batches: Vec<_> = (0..3000).map(|seed| generate_arbitrary_entries(seed, seed as usize % 12)).collect();
     let entries = batches.concat();
+    let has_modelled_kind =
+        |entry: &EncodedEntry| matches!(entry.decode(), Entry::Receive { .. } | Entry::Issue { .. });
+    assert!(entries.iter().any(|entry| entry.has_facts() && has_modelled_kind(entry)));
     let raw_row_bytes = entries.iter().map(|entry| entry.as_bytes().len()).sum::<usize>() as f64 / entries.len() as f64;
     for model in create_models() {
         assert!(measure_row_bytes(&model, &batches) < raw_row_bytes + 4.0);

@@ -103,12 +103,6 @@ impl Ledger {
             false => Ok(preparation.entry.encode_with_facts(&facts)?),
         }
     }
-
-    /// Returns the ledger that `entries` of `depot` would lead to in the next block. Its height and hashes are unchanged,
-    /// so it serves only for queries and predictions.
-    pub fn preview_entries(&self, depot: NodeIndex, entries: &[EncodedEntry]) -> Self {
-        self.replace_unhashed_state(self.create_executor().preview_entries(depot, entries).0)
-    }
 }
 
 impl<H: DepotHistory + ?Sized> Preparation<'_, H> {

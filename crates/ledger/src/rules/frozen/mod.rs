@@ -3,6 +3,7 @@
 //! Stored blocks must give their recorded results, so this code never changes and keeps its faults. The rules of the
 //! current version do not call it.
 
+mod allowances;
 mod calendar;
 mod cancelled_arrivals;
 mod count_history;
