@@ -144,7 +144,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let is_count = last_count.origin == CountOrigin::Count;
         let id = if is_count { last_count.sequence } else { STOCK_MOVE_ID };
         let is_newer = match last_count.origin {
-            // The cut-off of such a count is not known, but it was booked by now if the window has a count.
+            // The cut-off of such a count is not known, so it may be newer if it was booked after this one's.
             CountOrigin::EarlierRules { .. } | CountOrigin::Evicted => {
                 let is_booked_since = |entry: &PastEntry| {
                     entry.sequence <= last_count.end_sequence
@@ -360,11 +360,11 @@ fn get_timing(entry: &PastEntry, movements: &[&Movement]) -> Timing {
         return Timing::from_entry(&entry.decode(), &entry.get_facts());
     }
     let is_issue = movements.iter().all(|movement| movement.kind == MovementKind::Issue && !movement.is_reversal);
-    let is_backdated =
+    let is_correction_or_late =
         movements.iter().any(|movement| movement.is_reversal || movement.kind == MovementKind::LateIssue);
     let occurred_on = if is_issue { OccurredOn::Now } else { OccurredOn::Unknown };
     // The entry itself stands for its unknown target, so that it is in doubt.
-    Timing { occurred_on, target_sequence: is_backdated.then_some(entry.sequence) }
+    Timing { occurred_on, target_sequence: is_correction_or_late.then_some(entry.sequence) }
 }
 
 /// Returns the quantity of `entry`'s lines that may be of `line`'s item and lot, if it has any.

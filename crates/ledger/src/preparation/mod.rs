@@ -4,6 +4,7 @@
 
 mod count;
 mod cut_off;
+mod earlier_counts;
 mod history;
 mod movement;
 mod statements;

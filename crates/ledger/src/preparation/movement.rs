@@ -1,17 +1,14 @@
 //! The questions about a movement, a return or a reversal that the last count may already reflect.
 
-use std::ops::ControlFlow;
-
 use serde_json::json;
 
 use super::{
     DepotHistory, Preparation, PrepareError,
-    history::SearchEnd,
     statements::{Doubt, FIRST_OTHER_ID, Wording},
     wording::{describe_count, describe_goods, name_goods},
 };
 use crate::{
-    Answer, Entry, ItemIndex, LotCode, MovementKind, Question, Rejection,
+    Answer, Entry, ItemIndex, LotCode, Question, Rejection,
     entry::{Answers, Facts},
     rules::{Document, Order, UndecidedGoods},
     state::CountOrigin,
@@ -61,11 +58,10 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
     fn collect_answers(&self, document: &Document) -> Result<CollectedAnswers, PrepareError<H::Error>> {
         let mut orders = Vec::with_capacity(document.undecided_goods.len());
         for undecided in &document.undecided_goods {
-            let is_unlogged = undecided.count.origin == CountOrigin::EarlierRules { is_logged: false };
-            let needs_history =
-                undecided.order == Order::Possible || is_unlogged && self.request.is_counted == Some(true);
+            let needs_history = matches!(undecided.count.origin, CountOrigin::EarlierRules { .. })
+                && (undecided.order != Order::Presumed || self.request.is_counted == Some(true));
             orders.push(match undecided.order {
-                _ if needs_history && !self.may_have_count(undecided, document)? => {
+                _ if needs_history && !self.may_have_earlier_count(undecided, document.timing.target_sequence)? => {
                     Order::Decided { is_counted: false }
                 }
                 Order::Possible => Order::Open,
@@ -91,36 +87,11 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                         .or(request.get_general_answer()),
                 };
                 answer.unwrap_or_else(|| {
-                    doubts.push(Doubt { id, description: self.describe_undecided_goods(it, document) });
+                    doubts.push(Doubt { id, description: self.describe_undecided_goods(it) });
                     false
                 })
             });
         Ok((answers.collect(), doubts))
-    }
-
-    /// Returns whether an earlier rule version may have a standing count of `undecided` that the entry precedes.
-    fn may_have_count(&self, undecided: &UndecidedGoods, document: &Document) -> Result<bool, PrepareError<H::Error>> {
-        let (first_sequence, mut has_count) = (document.timing.target_sequence.map_or(0, |it| it + 1), false);
-        let mut visit = |entry: &super::PastEntry| {
-            if !(first_sequence..undecided.count.end_sequence).contains(&entry.sequence) {
-                return if entry.sequence < first_sequence {
-                    ControlFlow::Break(())
-                } else {
-                    ControlFlow::Continue(())
-                };
-            }
-            has_count |= self.ledger.get_reversing_sequence(self.depot, entry.sequence).is_none()
-                && entry.movements.iter().any(|movement| {
-                    (movement.kind, movement.is_reversal) == (MovementKind::CountAdjustment, false)
-                        && (movement.item, &movement.lot) == (undecided.goods.0, &undecided.goods.1)
-                });
-            if has_count { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        };
-        let search_end = match self.queued_entries.iter().rev().try_for_each(&mut visit) {
-            ControlFlow::Break(()) => SearchEnd::Complete,
-            ControlFlow::Continue(()) => self.visit_history(undecided.count.end_sequence, |entry| visit(&entry))?,
-        };
-        Ok(has_count || search_end != SearchEnd::Complete)
     }
 
     /// Returns the bound for the receiver's counts that the request states to lack the goods that their sender takes back.
@@ -138,7 +109,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             Some(true) => Err(Rejection::LoadCounted { receiver, sequence: first_load.count.sequence }.into()),
             None => {
                 let name = self.ledger.catalog().get_depot_name(receiver);
-                let descriptions = Vec::from_iter(loads.iter().map(|it| self.describe_undecided_goods(it, document)));
+                let descriptions = Vec::from_iter(loads.iter().map(|it| self.describe_undecided_goods(it)));
                 let text = format!(
                     "The load of waybill {waybill} may have been at {name} when that depot counted: {}. Did that count \
                      include the load?",
@@ -157,18 +128,10 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         }
     }
 
-    fn describe_undecided_goods(&self, undecided: &UndecidedGoods, document: &Document) -> String {
+    fn describe_undecided_goods(&self, undecided: &UndecidedGoods) -> String {
         let UndecidedGoods { goods: (item, lot), quantity, count, .. } = undecided;
         let goods = describe_goods(self.ledger.catalog(), *item, lot.as_ref(), quantity.unsigned_abs());
-        let is_correction = matches!(self.entry, Entry::Reverse { .. }) && document.undecided_loads.is_empty();
-        let direction = if !is_correction {
-            ""
-        } else if *quantity > 0 {
-            " more"
-        } else {
-            " less"
-        };
-        format!("{goods}{direction}, and {}", describe_count(count))
+        format!("{goods} ({})", describe_count(count))
     }
 
     fn get_wording(&self, document: &Document) -> Wording<'static> {

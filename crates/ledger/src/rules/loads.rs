@@ -140,15 +140,14 @@ impl Executor<'_> {
         let stored_end_sequence = self.get_stored_end_sequence(to);
         let end_sequence = if self.depot == to { self.depot_record.next_sequence } else { stored_end_sequence };
         let submitting_depot = std::mem::replace(&mut self.depot, to);
-        let result = self.list_counted_items(stocks, statement).and_then(|counted_items| {
+        let result = self.list_counted_goods(stocks, statement).and_then(|counted_goods| {
             for &(item, ref parcels) in stocks {
                 self.depot = from;
                 self.record_parcels(item, parcels, -1, create_cause(MovementKind::TransferOut, to, false));
                 parcels.iter().for_each(|parcel| self.record_departure(item, parcel, to));
                 self.depot = to;
-                let is_counted = |goods: &(ItemIndex, Option<LotCode>)| counted_items.contains(goods);
                 for parcel in parcels {
-                    let is_counted = is_counted(&(item, parcel.lot_code().cloned()));
+                    let is_counted = counted_goods.contains(&(item, parcel.lot_code().cloned()));
                     self.record_arrival(item, parcel, is_counted, (from, end_sequence))?;
                 }
             }
@@ -159,7 +158,7 @@ impl Executor<'_> {
     }
 
     /// Returns the goods of `stocks` that the depot's last counts include.
-    fn list_counted_items(
+    fn list_counted_goods(
         &mut self,
         stocks: &[(ItemIndex, Vec<Parcel>)],
         statement: Option<MoveStatement>,
@@ -206,7 +205,6 @@ impl Executor<'_> {
             end_sequence,
             uncertain_entry_count: 0,
             counted_ranges: Vec::new(),
-            // The goods may have left on any day before officers signed the move.
             dates: (today, today),
             epoch: self.settings.get_epoch(),
             has_unbooked_documents: true,

@@ -93,6 +93,22 @@ fn reversal_and_waybill_ask_behind_a_count_of_any_earlier_version() {
 }
 
 #[test]
+fn reversal_does_not_ask_about_a_count_that_was_taken_before_its_target() {
+    for rule_version in [1, 2, 3] {
+        let mut valley = Valley::with_rule_version(rule_version);
+        let [earlier_issue, later_issue] = [1, 2].map(|card| valley.apply_unprepared(0, create_issue(card, 5)));
+        valley.apply_unprepared(0, merge_fields(create_old_count(99_900), json!({"book_quantity": 99_995})));
+        upgrade_rules(&mut valley);
+        valley.apply_request(0, create_issue(3, 1));
+        assert_eq!(valley.compute_stock(0, create_reverse(later_issue)), 99_899);
+        assert_eq!(
+            valley.list_answered_stocks(0, &create_reverse(earlier_issue), "counted_reversal"),
+            [99_894, 99_899]
+        );
+    }
+}
+
+#[test]
 fn matching_count_of_another_lot_does_not_block_the_reversal_of_a_count() {
     for rule_version in [2, 3] {
         let mut valley = Valley::with_rule_version(rule_version);

@@ -7,7 +7,7 @@ use slotledger_ledger::PastEntry;
 use slotledger_replica::SubmissionState;
 
 use super::effects::Effects;
-use crate::storage::copies::select_twice;
+use crate::storage::copies::run_twice;
 use crate::storage::error::StorageFault;
 use crate::storage::rows::{decode_value, select_submissions};
 
@@ -41,8 +41,11 @@ pub fn visit_entries(
         result = visit(PastEntry { sequence, date, acceptance, entry, movements }).break_value().map(|()| true);
         first_sequence = sequence;
     }
-    // A hidden row would pass for a boot entry, or for the end of the history.
-    let query = "SELECT sequence FROM {effects} WHERE sequence >= ?1 AND sequence < ?2 ORDER BY sequence DESC";
-    select_twice(connection, query, (if result.is_some() { first_sequence } else { 0 }, end_sequence))?;
+    // A hidden row would pass for a boot entry or for the end of the history, and a damaged ticket for another submission.
+    let query = "SELECT sequence, ticket FROM {effects} WHERE sequence >= ?1 AND sequence < ?2 ORDER BY sequence DESC";
+    let range = (if result.is_some() { first_sequence } else { 0 }, end_sequence);
+    run_twice(connection, query, |statement| {
+        Ok(statement.query_map(range, |row| <(u64, u64)>::try_from(row))?.collect::<Result<Vec<_>, _>>()?)
+    })?;
     Ok(result.unwrap_or(gap_height.is_none() || first_sequence == 0))
 }
