@@ -56,7 +56,7 @@ pub enum Command {
     Sim(sim::Arguments),
     #[cfg(feature = "simulation")]
     Search(search::Arguments),
-    Import(import::Arguments),
+    Import(Box<import::Arguments>),
     Export(export::Arguments),
     Report(report::Arguments),
     Verify(verify::Arguments),
@@ -90,7 +90,7 @@ impl Command {
             Self::Sim(arguments) => sim::run(arguments),
             #[cfg(feature = "simulation")]
             Self::Search(arguments) => search::run(arguments),
-            Self::Import(arguments) => import::run(arguments),
+            Self::Import(arguments) => import::run(*arguments),
             Self::Export(arguments) => export::run(arguments),
             Self::Report(arguments) => report::run(arguments),
             Self::Verify(arguments) => verify::run(arguments),

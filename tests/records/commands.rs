@@ -34,13 +34,17 @@ fn a_large_import_applies_once_and_an_absent_node_is_restored() {
     let rows: String = (0..ROW_COUNT).map(|card| format!("row-{card},issue,rice,1,{card}\n")).collect();
     let file = format!("id,kind,item,quantity,household\nexcess,issue,rice,51,0\n{rows}");
     cluster.write_file("issues.csv", &file);
+    expect_failure(cluster.run_command_line(0, "import issues.csv"), "would reject these rows:\n  - line 2: ");
     for expected_count in [ROW_COUNT, 0] {
-        let output = cluster.run_command_line(0, "import issues.csv --json");
+        let output = cluster.run_command_line(0, "import issues.csv --json --rejected-rows submit");
         assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["applied_count"], expected_count);
         expect_failure(output, "line 2: rejected");
     }
     cluster.write_file("issues.csv", &file.replace("row-0,issue,rice,1", "row-0,issue,rice,2"));
-    expect_failure(cluster.run_command_line(0, "import issues.csv"), "line 3: id \"row-0\" was used");
+    expect_failure(
+        cluster.run_command_line(0, "import issues.csv"),
+        "line 3 (issue, 2 kg of rice, card 0) differs from",
+    );
 
     let archive = expect_success(cluster.run_command_line(0, "export archive ledger.archive --json"));
     let height = serde_json::from_str::<Value>(&archive).unwrap()["height"].as_u64().unwrap();
@@ -64,16 +68,17 @@ fn an_edited_file_is_refused_until_its_entry_is_reversed() {
         serde_json::from_str(&expect_success(cluster.run_command_line(0, "import receipts.csv --json"))).unwrap();
     let sequence = &result["entries"][1]["sequence"];
     cluster.write_file("receipts.csv", "kind,item,quantity\nreceive,diesel,40\nreceive,diesel,65\n");
-    expect_failure(cluster.run_command_line(0, "import receipts.csv"), "line 2: the row equals entry");
-    let import_file = || cluster.run_command_line(0, "import receipts.csv --matching-rows skip");
-    expect_failure(import_file(), &format!("line 3: the row may be an edited form of entry {sequence} "));
+    expect_failure(cluster.run_command_line(0, "import receipts.csv"), "--source-kind correction");
+    let import_file =
+        || cluster.run_command_line(0, "import receipts.csv --source-kind correction --matching-rows skip");
+    expect_failure(import_file(), &format!("line 3 (receive, 65 l of diesel) differs from entry {sequence} "));
     assert!(cluster.commit_entry(0, "undo", &json!({"kind": "reverse", "target_sequence": sequence})).is_applied());
     assert!(expect_success(import_file()).starts_with("1 applied, 1 imported earlier"));
     assert!(expect_success(import_file()).starts_with("0 applied, 2 imported earlier"));
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_105);
 
     cluster.write_file("receipts.csv", "id,kind,item,quantity,status\nG-1,receive,diesel,40,cancelled\n");
-    expect_failure(import_file(), "line 2: the row is cancelled, but is booked as entry");
+    expect_failure(import_file(), "40 l of diesel) has no row, or a cancelled one");
     expect_success(cluster.run_command_line(0, "import receipts.csv --changed-rows skip"));
 }
 
@@ -118,40 +123,34 @@ fn no_interface_takes_counted_goods_from_the_stock_again() {
     let late_issue =
         |card: u64| json!({"kind": "late_issue", "item": "rice", "quantity": 8, "household": card, "issued_on": date});
     let submit = format!("submit late_issue rice 8 --household 17 --issued-on {date}");
-    let count = json!({"kind": "count", "item": "rice", "quantity": 99_984});
+    let count = json!({"kind": "count", "item": "rice", "quantity": 99_984, "has_unbooked_documents": true});
     let first_reply = cluster.commit_entry(0, "before", &late_issue(16));
     cluster.write_file("late.csv", &format!("kind,item,quantity,household,date\nlate_issue,rice,8,18,{date}\n"));
-    let assert_refused = |cluster: &TestCluster| {
-        let expected = "may already have taken these goods";
+    let assert_asked = |cluster: &TestCluster| {
         let error = cluster.get_client(0).submit_entry("late", &late_issue(17), 0).unwrap_err();
-        assert!(error.to_string().contains(expected), "{error}");
-        expect_failure(cluster.run_command_line(0, &submit), expected);
-        expect_failure(cluster.run_command_line(0, "import late.csv"), "line 2: the row may precede");
+        assert_eq!(error.get_question().map(|question| question.code.as_str()), Some("counted_goods"), "{error}");
+        expect_failure(cluster.run_command_line(0, &submit), "--is-counted true");
+        expect_failure(cluster.run_command_line(0, "import late.csv"), "--is-counted true");
     };
 
     // Without a quorum, the count stays pending.
     (2..4).for_each(|index| cluster.kill_node(index).unwrap());
     cluster.get_client(0).submit_entry("count", &count, 0).unwrap();
-    assert_refused(&cluster);
+    assert_asked(&cluster);
     (2..4).for_each(|index| cluster.start_node(index).unwrap());
-    let sequence = cluster.commit_entry(0, "count", &count).sequence;
-    assert_refused(&cluster);
+    cluster.commit_entry(0, "count", &count);
+    assert_asked(&cluster);
     assert_eq!(cluster.commit_entry(0, "before", &late_issue(16)).sequence, first_reply.sequence);
     assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_984);
 
-    assert!(cluster.commit_entry(0, "undo", &json!({"kind": "reverse", "target_sequence": sequence})).is_applied());
-    expect_success(cluster.run_command_line(0, &submit));
+    expect_success(cluster.run_command_line(0, &format!("{submit} --is-counted true")));
     let household: Value = cluster.get_client(0).read("/v1/households/17", &[]).unwrap();
     assert_eq!((cluster.get_stock(0, 0, "rice", 0), &household["allowances"][0]["used"]), (99_984, &json!(8)));
 
-    expect_success(cluster.run_command_line(0, "submit count rice 99900"));
+    expect_success(cluster.run_command_line(0, "submit count rice 99900 --has-unbooked-documents false"));
     expect_success(cluster.run_command_line(0, &format!("{submit} --ignore-later-counts")));
     expect_success(cluster.run_command_line(0, "import late.csv --ignore-later-counts"));
     assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_884);
-    for entry in ["issue rice 1 --household 16", "receive rice 1"] {
-        let output = cluster.run_command_line(0, &format!("submit {entry} --ignore-later-counts"));
-        expect_failure(output, "does not take field ignore_later_counts");
-    }
 }
 
 #[test]
@@ -159,7 +158,9 @@ fn a_recount_applies_once_and_an_equal_count_of_another_month_applies_again() {
     let cluster = TestCluster::start(4);
     let import_file = |file_name: &str, content: &str| {
         cluster.write_file(file_name, content);
-        expect_success(cluster.run_command_line(0, &format!("import {file_name}")));
+        expect_success(
+            cluster.run_command_line(0, &format!("import {file_name} --has-unbooked-documents false --counted-at end")),
+        );
         cluster.get_stock(0, 0, "diesel", 0)
     };
     for id in ["first", "second"] {
@@ -182,12 +183,12 @@ fn paper_records_are_booked_in_the_order_of_their_dates() {
         let rows: String =
             rows.iter().map(|(row, age_days)| format!("{row},{}\n", today.subtract_days(*age_days))).collect();
         cluster.write_file(file_name, &format!("kind,item,quantity,household,date\n{rows}"));
-        cluster.run_command_line(0, &format!("import {file_name}"))
+        cluster.run_command_line(0, &format!("import {file_name} --has-unbooked-documents true"))
     };
     let (count, late_issue) = (("count,rice,100500,", 5), ("late_issue,rice,8,17", 4));
-    expect_failure(import_rows("week.csv", &[late_issue, count]), "sort the rows by date");
+    expect_success(import_rows("week.csv", &[late_issue, count]));
     expect_success(import_rows("week.csv", &[count, late_issue]));
     expect_success(import_rows("later.csv", &[("late_issue,rice,7,18", 3)]));
-    expect_failure(import_rows("earlier.csv", &[("late_issue,rice,6,19", 6)]), "the row may precede entry");
+    expect_success(import_rows("earlier.csv", &[("late_issue,rice,6,19", 6)]));
     assert_eq!(cluster.get_stock(0, 0, "rice", 0), 100_500 - 8 - 7);
 }

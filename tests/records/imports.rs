@@ -184,7 +184,10 @@ fn a_count_follows_the_rows_of_its_file_although_they_restore_its_book_quantity(
         reply.sequence.unwrap()
     );
     cluster.write_file("log.csv", &format!("kind,item,quantity,waybill,household,book_quantity\n{rows}"));
-    assert!(expect_success(cluster.run_command_line(0, &format!("import log.csv {BOOKED}"))).starts_with("3 applied"));
+    assert!(
+        expect_success(cluster.run_command_line(0, &format!("import log.csv {BOOKED} --counted-at end")))
+            .starts_with("3 applied")
+    );
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_015);
 }
 
@@ -208,8 +211,11 @@ fn a_typed_count_takes_no_row_twice_that_was_imported_since_its_reading() {
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 19_900);
 
     import_rows("today.csv", &format!("id,date,kind,item,quantity\nt,{today},write_off,diesel,50\n"));
-    expect_failure(count_diesel(19_850, 19_900, unbooked), "--is-counted true");
-    expect_success(count_diesel(19_850, 19_900, &format!("{unbooked} --is-counted true")));
+    let before_row =
+        format!("--after-sequence {}", cluster.get_client(0).get_entry("t", 0).unwrap().unwrap().sequence.unwrap() - 1);
+    expect_failure(count_diesel(19_850, 19_900, unbooked), &before_row);
+    expect_failure(count_diesel(19_850, 19_900, &format!("{unbooked} {before_row}")), "--is-counted true");
+    expect_success(count_diesel(19_850, 19_900, &format!("{unbooked} {before_row} --is-counted true")));
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 19_850);
 }
 
@@ -222,7 +228,11 @@ fn a_typed_count_of_the_present_stock_follows_earlier_rows_that_cancel_out() {
         &format!("Date: {yesterday}\nkind,item,quantity\nreceive,diesel,50\nwrite_off,diesel,50\n"),
     );
     expect_success(cluster.run_command_line(0, "import log.csv"));
-    expect_success(cluster.run_command_line(0, &format!("submit count diesel 19990 --book-quantity 20000 {BOOKED}")));
+    let count = format!("submit count diesel 19990 --book-quantity 20000 {BOOKED}");
+    let answer =
+        format!("--after-sequence {}", cluster.get_client(0).get_stocktake().unwrap().content.after_sequence.unwrap());
+    expect_failure(cluster.run_command_line(0, &count), &answer);
+    expect_success(cluster.run_command_line(0, &format!("{count} {answer}")));
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 19_990);
 }
 

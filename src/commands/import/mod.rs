@@ -224,6 +224,7 @@ impl Importer<'_> {
             source,
             submissions,
             notes: &notes,
+            host_note_count,
             catalog: &catalog,
             depot: &depot,
             answers,

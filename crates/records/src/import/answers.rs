@@ -26,6 +26,9 @@ pub struct Answers {
     /// The rows on these lines are new events, whatever they resemble
     #[arg(long, value_name = "LINE,...", value_delimiter = ',')]
     pub new_lines: Vec<u64>,
+    /// The row on LINE is booked as the entry with this number, whatever else it resembles
+    #[arg(long, value_name = "LINE=NUMBER,...", value_delimiter = ',', value_parser = parse_pair)]
+    pub booked_as: Vec<(u64, u64)>,
     /// What to do about entries without a recorded source that may be removed rows
     #[arg(long)]
     pub unmatched_entries: Option<UnmatchedEntries>,
@@ -65,6 +68,11 @@ pub struct Answers {
     /// Whether no text outside the table gives the rows a date, a unit, a lot or a depot.
     #[arg(skip)]
     pub ignore_text: bool,
+}
+
+fn parse_pair(text: &str) -> Result<(u64, u64), &'static str> {
+    let pair = text.split_once('=').and_then(|(line, sequence)| line.parse().ok().zip(sequence.parse().ok()));
+    pair.ok_or("expected a line, = and the number of an entry, such as 4=812")
 }
 
 impl Answers {

@@ -5,6 +5,7 @@ mod forms;
 mod meaning;
 mod misreadings;
 mod node;
+mod random_edits;
 mod releases;
 mod repeats;
 mod sheets;

@@ -276,6 +276,7 @@ impl Node {
             source: &options.source,
             submissions,
             notes: &notes,
+            host_note_count: self.host_notes.len(),
             catalog,
             depot,
             answers,

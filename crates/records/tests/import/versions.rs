@@ -238,7 +238,10 @@ fn a_removed_or_corrected_row_is_noticed_after_the_node_lost_its_disk() {
         let mut node = Node::with_file(file);
         node.set_date("2027-02-12");
         node.lose_disk();
-        node.assert_booked(file, "", &[]);
+        let mut healed_node = node.clone();
+        healed_node.assert_booked(file, "", &[]);
+        healed_node.host_notes.clear();
+        healed_node.assert_booked(file, "", &[]);
         node.assert_asked(&remove_line(file, 3), "--source-kind log", "changed_rows", "60 kg of rice) has no row");
         // Another host knows nothing.
         node.host_notes.clear();

@@ -121,7 +121,8 @@ impl<'a> Claims<'a> {
         row_indexes
     }
 
-    /// Lets the rows that pass `is_row` claim equal lines that pass `is_booked` and `is_match`, first those of their date.
+    /// Lets the rows that pass `is_row` claim equal lines that pass `is_booked` and `is_match`, first those that a row
+    /// with the same cells booked, and then those of their date.
     pub fn claim_equal_lines(
         &mut self,
         is_row: impl Fn(&RowLine) -> bool,
@@ -131,7 +132,7 @@ impl<'a> Claims<'a> {
         /// Stands in a key for the date of a line that has none, and for any date.
         const UNDATED: Option<Option<Date>> = Some(None);
         const ANY_DATE: Option<Option<Date>> = None;
-        let mut row_indexes = Vec::new();
+        let mut row_indexes = self.claim_same_cells(&is_row, &is_booked, &is_match);
         for (is_exact, is_by_hash) in [(true, false), (true, true), (false, false), (false, true)] {
             let create_key = |line: &Line, content_hash: Option<&str>, date| {
                 hash_key((
@@ -164,6 +165,20 @@ impl<'a> Claims<'a> {
             }));
         }
         row_indexes
+    }
+
+    /// As [`Self::claim_equal_lines`], for the lines that a row with the same cells booked.
+    pub fn claim_same_cells(
+        &mut self,
+        is_row: impl Fn(&RowLine) -> bool,
+        is_booked: impl Fn(&BookedLine) -> bool,
+        is_match: impl Fn(&RowLine, &BookedLine) -> bool,
+    ) -> Vec<usize> {
+        self.claim_lines(
+            |row| is_row(row).then(|| hash_key((row.line.subject, &row.entry.identity.cell_hash))),
+            |booked| Some(hash_key((booked.line.subject, booked.source?.row.as_ref().filter(|_| is_booked(booked))?))),
+            |row, booked| row.is_equal(booked) && is_match(row, booked),
+        )
     }
 
     /// Opens the rows that pass `is_released`, and withdraws their claims.

@@ -106,14 +106,38 @@ fn is_charged_later(row: &RowLine, booked: &BookedLine, depot: &DepotState) -> b
             .is_some_and(|(date, period)| date < period.start && period.start <= booked.submission.submitted_on)
 }
 
-/// Pairs the rows without ids with the equal lines in `scope`.
-pub(super) fn compare_contents(claims: &mut Claims, scope: &Scope, depot: &DepotState) {
+/// Pairs the rows without ids that pass `is_row` with the equal lines in `scope`.
+pub(super) fn compare_contents(
+    claims: &mut Claims,
+    scope: &Scope,
+    depot: &DepotState,
+    is_row: impl Fn(&RowLine) -> bool,
+) {
     for is_standing in [true, false] {
         claims.claim_equal_lines(
-            |row| !row.has_id(),
+            |row| !row.has_id() && is_row(row),
             |booked| booked.is_standing() == is_standing && scope.contains(booked),
             |row, booked| !is_charged_later(row, booked, depot),
         );
+    }
+}
+
+/// Makes each row without an id a matching one if it has claimed a line whose row had other cells, and
+/// the line's sheet `is_assumed` or rests on this host's notes, which lack the imports of other hosts.
+pub(super) fn doubt_other_cells(claims: &mut Claims, is_assumed: bool, answers: &Answers) {
+    let has_other_cells = |row: &RowLine, booked: &BookedLine| {
+        let cell_hash = booked.source.and_then(|source| source.row.as_ref());
+        (is_assumed || booked.is_known_to_host_only)
+            && !row.has_id()
+            && cell_hash.is_some_and(|hash| *hash != row.entry.identity.cell_hash)
+    };
+    let is_named =
+        |line| answers.new_lines.contains(&line) || answers.booked_as.iter().any(|(other, _)| *other == line);
+    claims.release_rows(|row, booked| {
+        is_named(row.entry.line) && booked.is_some_and(|booked| has_other_cells(row, booked))
+    });
+    for row in &mut claims.rows {
+        row.is_matching |= row.booked_index.is_some_and(|index| has_other_cells(row, &claims.history.lines[index]));
     }
 }
 
@@ -160,18 +184,23 @@ pub(super) fn find_matching_lines(
         is_candidate && !scope.contains(booked) && booked.sheet.is_none_or(|sheet| !previous_sheets.contains(&sheet))
     };
     let may_be_same_day = |row: &RowLine, booked: &BookedLine| {
-        if !booked.submission.is_live() || booked.submission.has_lost_id() {
-            return true;
-        }
-        let period = depot.ration_periods.get(row.line.item).filter(|_| row.line.request.household.is_some());
-        booked
-            .list_dates()
-            .any(|date| row.line.date.map_or(period.is_none_or(|it| it.start <= date), |own| own == date))
+        let is_live = booked.submission.is_live() && !booked.submission.has_lost_id();
+        !is_live || row.line.date.is_none_or(|date| booked.list_dates().any(|other| other == date))
     };
     // Two ids name two events, unless one has left the file.
     let lacks_id = |booked: &BookedLine| is_foreign(booked) && !booked.has_row_id;
     let is_removed = |booked: &BookedLine| booked.is_standing() && scope.contains(booked);
     let mut row_indexes = Vec::new();
+    for is_same_item in [true, false] {
+        row_indexes.extend(claims.claim_lines(
+            |row| {
+                Vec::from_iter(answers.booked_as.iter().filter(|(line, _)| *line == row.entry.line).map(|(_, it)| *it))
+            },
+            |booked| booked.submission.sequence,
+            |row, booked| !is_same_item || row.line.subject[1] == booked.line.subject[1],
+        ));
+    }
+    row_indexes.extend(claims.claim_same_cells(is_row, is_foreign, may_be_same_day));
     // A pair with a row of another file makes the two files versions of each other, so it is the last resort.
     for (has_id, has_source) in [(false, false), (true, false), (false, true), (true, true)] {
         row_indexes.extend(claims.claim_equal_lines(

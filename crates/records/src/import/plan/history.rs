@@ -29,6 +29,8 @@ pub(crate) struct BookedLine<'a> {
     pub uuid_hash: Option<&'a str>,
     /// The names of the sources that need no row for it.
     pub detached_by: Vec<&'a str>,
+    /// Whether only a note of this host links it to a row.
+    pub is_known_to_host_only: bool,
     /// The index of its sheet, which is a file with all its versions.
     pub sheet: Option<usize>,
 }
@@ -90,7 +92,7 @@ impl<'a> BookedLine<'a> {
 }
 
 impl<'a> History<'a> {
-    pub fn new(submissions: &'a [Submission], notes: &'a [ImportNote]) -> Self {
+    pub fn new(submissions: &'a [Submission], notes: &'a [ImportNote], host_note_count: usize) -> Self {
         let is_correction = |submission: &Submission| submission.source.as_ref().is_some_and(|it| it.is_correction);
         let corrections = submissions.iter().filter(|it| is_correction(it) && it.state == SubmissionState::Accepted);
         let corrected_sequences = FxHashSet::from_iter(corrections.map(|it| it.request.target_sequence));
@@ -119,7 +121,7 @@ impl<'a> History<'a> {
             }
             history.line_ranges.push(start..history.lines.len());
         }
-        history.apply_notes();
+        history.apply_notes(host_note_count);
         history.assign_sheets();
         history
     }
@@ -140,6 +142,7 @@ impl<'a> History<'a> {
                 content_hash: None,
                 uuid_hash: None,
                 detached_by: Vec::new(),
+                is_known_to_host_only: false,
                 sheet: None,
             };
             match &submission.source {
@@ -151,7 +154,7 @@ impl<'a> History<'a> {
         }
     }
 
-    fn apply_notes(&mut self) {
+    fn apply_notes(&mut self, host_note_count: usize) {
         let (submissions, notes) = (self.submissions, self.notes);
         let indexes_by_id: FxHashMap<_, _> = submissions.iter().map(|it| it.id.as_str()).zip(0..).collect();
         let indexes_by_sequence: FxHashMap<_, _> = submissions.iter().map(|it| it.sequence).zip(0..).collect();
@@ -160,11 +163,14 @@ impl<'a> History<'a> {
                 .map_or_else(|| indexes_by_id.get(entry_id.as_str()), |_| indexes_by_sequence.get(sequence))?;
             (submissions[index].has_lost_id() || submissions[index].id == *entry_id).then_some(index)
         };
-        for link in
-            notes.iter().flat_map(|note| note.booked_rows.iter()).chain(notes.iter().flat_map(|note| &note.links))
-        {
+        let booked_rows = notes.iter().flat_map(|note| &note.booked_rows).map(|link| (link, true));
+        let links = notes
+            .iter()
+            .enumerate()
+            .flat_map(|(index, note)| note.links.iter().map(move |link| (link, index < host_note_count)));
+        for (link, is_of_host) in booked_rows.chain(links) {
             if let Some(entry_index) = find_entry(&link.entry) {
-                self.apply_link(link, entry_index);
+                self.apply_link(link, entry_index, is_of_host);
             }
         }
         for note in notes {
@@ -182,13 +188,18 @@ impl<'a> History<'a> {
         }
     }
 
-    fn apply_link(&mut self, Link { line_index, id, source, request, .. }: &'a Link, entry_index: usize) {
+    fn apply_link(
+        &mut self,
+        Link { line_index, id, source, request, .. }: &'a Link,
+        entry_index: usize,
+        is_of_host: bool,
+    ) {
         let lines = &mut self.lines[self.line_ranges[entry_index].clone()];
         let Some(first_item) = lines.first().map(|booked| booked.line.item) else { return };
         let Some(request) = request else {
             for booked in lines.iter_mut().filter(|booked| booked.source.is_none()) {
                 booked.add_row(id, source, first_item);
-                booked.line.date = booked.line.date.or(source.date);
+                (booked.line.date, booked.is_known_to_host_only) = (booked.line.date.or(source.date), is_of_host);
             }
             return;
         };
@@ -199,7 +210,7 @@ impl<'a> History<'a> {
             let best_line = candidates.min_by_key(|booked| (!is_linked(booked), booked.linked_line.is_some()));
             if let Some(booked) = line_index.or(best_line.map(|it| it.line.index)).and_then(|it| lines.get_mut(it)) {
                 booked.add_row(id, source, first_item);
-                booked.linked_line = Some(row_line);
+                (booked.linked_line, booked.is_known_to_host_only) = (Some(row_line), is_of_host);
             }
         }
     }

@@ -8,7 +8,10 @@ use slotledger_ledger::{Catalog, EntryKind, Question};
 use super::{
     checks::{check_new_rows, has_equal_entry_across_count},
     claims::{Claims, RowLine},
-    comparison::{Scope, compare_contents, compare_ids, find_changed_lines, find_matching_lines, release_void_entries},
+    comparison::{
+        Scope, compare_contents, compare_ids, doubt_other_cells, find_changed_lines, find_matching_lines,
+        release_void_entries,
+    },
     history::{BookedLine, History},
     note::{EntryKey, ImportNote, Link},
     questions::{
@@ -46,6 +49,8 @@ pub struct PlanInput<'a> {
     pub submissions: &'a [Submission],
     /// The notes of earlier imports, oldest first.
     pub notes: &'a [ImportNote],
+    /// How many of `notes`, from the first, are the host's. The others are the node's.
+    pub host_note_count: usize,
     /// The ledger's catalog.
     pub catalog: &'a Catalog,
     /// The submitting depot.
@@ -104,18 +109,19 @@ pub struct Plan {
 pub fn plan_import(input: PlanInput) -> Plan {
     let PlanInput { file, catalog, depot, answers, .. } = input;
     let name = &SourceName::new(input.source);
-    let mut claims = Claims::new(input.entries, History::new(input.submissions, input.notes));
+    let mut claims = Claims::new(input.entries, History::new(input.submissions, input.notes, input.host_note_count));
     let choice = choose_sheets(&claims, file, name, answers);
     let mut plan = Plan { question: choice.question, ..Plan::default() };
     let mut scope = Scope { file, name, sheets: choice.sheets };
     compare_ids(&mut claims, &mut scope, depot);
-    let compare_versions = |claims: &mut Claims, scope: &Scope| {
+    let compare_versions = |claims: &mut Claims, scope: &Scope, new_lines: &[u64]| {
         claims.rows.iter_mut().for_each(|row| row.line.date = row.entry.date.filter(|_| !choice.ignores_dates));
-        compare_contents(claims, scope, depot);
+        compare_contents(claims, scope, depot, |row| !new_lines.contains(&row.entry.line));
         claims.rows.iter_mut().for_each(|row| row.line.date = row.entry.date);
         release_void_entries(claims, scope, answers);
     };
-    compare_versions(&mut claims, &scope);
+    compare_versions(&mut claims, &scope, &[]);
+    doubt_other_cells(&mut claims, choice.is_assumed, answers);
 
     find_matching_lines(&mut claims, &scope, &choice.previous_sheets, depot, answers);
     plan.differences.matching = describe_pairs(&claims, |row| row.is_matching, "may be", catalog);
@@ -128,7 +134,7 @@ pub fn plan_import(input: PlanInput) -> Plan {
         let sheets =
             Vec::from_iter(claims.iter_pairs().filter(|(row, _)| row.is_matching).filter_map(|(_, it)| it.sheet));
         scope.sheets.extend(sheets);
-        compare_versions(&mut claims, &scope);
+        compare_versions(&mut claims, &scope, &answers.new_lines);
     }
 
     find_changed_lines(&mut claims, &scope, answers);
@@ -141,6 +147,10 @@ pub fn plan_import(input: PlanInput) -> Plan {
     plan.steps = builder.create_row_steps(&Vec::from_iter(claims.rows.iter().filter(|row| row.is_open())));
     insert_reversals(&mut plan, &builder, input.submissions);
     record_pairs(&claims, &scope, &builder, catalog, &mut plan);
+    let has_correction = !plan.reversed_indexes.is_empty() || !plan.replaced_indexes.is_empty();
+    for step in plan.steps.iter_mut().filter(|step| step.line.is_some() && step.get_date().is_none()) {
+        step.source.may_replace = has_correction;
+    }
     plan.messages.sort_by_line();
     plan
 }
@@ -242,6 +252,8 @@ fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, catalog: 
         }
         let is_recognizable = booked.source.is_some_and(|source| source.name.is_some())
             && !row.is_changed
+            // Other hosts must learn what this one knows of the lost disk.
+            && !booked.is_known_to_host_only
             && !(row.is_matching && (row.has_id() || !booked.is_standing()));
         if !is_recognizable {
             plan.note.links.push(Link {

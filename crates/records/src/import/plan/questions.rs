@@ -48,7 +48,8 @@ pub(super) fn describe_entries(lines: &[&BookedLine], catalog: &Catalog) -> Vec<
 pub(super) fn ask_about_matching_rows(descriptions: &[String]) -> Question {
     let text = format!(
         "These rows may be booked already, at the counter or from another file:{}\nAre they the same events? If only some \
-         are, answer yes, and name the others with --new-lines LINE,LINE.",
+         are, answer yes, and name the others with --new-lines LINE,LINE. If a row is another entry, pass \
+         --booked-as LINE=NUMBER.",
         format_list(descriptions.iter().cloned())
     );
     let answers = [("Yes, they are the same events", "skip"), ("No, they are all new events", "book")];

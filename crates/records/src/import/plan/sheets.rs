@@ -23,6 +23,8 @@ pub(super) struct SheetChoice {
     pub previous_sheets: BTreeSet<usize>,
     /// Whether the file is a log whose one date is that of its last rows.
     pub ignores_dates: bool,
+    /// Whether `sheets` has the last sheet of the source only because the user calls the file a correction.
+    pub is_assumed: bool,
     /// The answer to remember.
     pub new_kind: Option<SourceKind>,
     /// If there is one, the other fields are provisional.
@@ -58,12 +60,17 @@ pub(super) fn choose_sheets(claims: &Claims, file: &FileIdentity, name: &SourceN
     let own_sheets = BTreeSet::from_iter(own_sources.map(|source| history.sheets_by_version[source.file.as_str()]));
     let is_own = |booked: &&BookedLine| booked.sheet.is_some_and(|sheet| own_sheets.contains(&sheet));
     let own_lines = Vec::from_iter(history.lines.iter().filter(is_own));
-    let last_sheet = own_lines.last().and_then(|booked| booked.sheet);
+    // The entries of a sheet whose rows were all corrected have no lines.
+    let own_entries = history.submissions.iter().enumerate().filter_map(|(index, submission)| {
+        let source = submission.source.as_ref().filter(|source| name.is_shared_with(source))?;
+        Some((index, history.sheets_by_version[source.file.as_str()]))
+    });
+    let last_line = own_lines.last().and_then(|booked| Some((booked.entry_index, booked.sheet?)));
+    let last_sheet = own_entries.chain(last_line).max().map(|(_, sheet)| sheet);
     // A version whose import was stopped after its note may have no line.
-    if has_ids || own_lines.iter().any(|booked| booked.sheet.is_some_and(|sheet| choice.sheets.contains(&sheet))) {
-        choice.sheets.extend(
-            last_sheet.filter(|_| choice.sheets.is_empty() && answers.source_kind == Some(SourceKind::Correction)),
-        );
+    let is_known = own_lines.iter().any(|booked| booked.sheet.is_some_and(|sheet| choice.sheets.contains(&sheet)));
+    if has_ids || is_known {
+        choice.sheets.extend(last_sheet.filter(|_| !is_known && answers.source_kind == Some(SourceKind::Correction)));
         if remembered_kind == Some(SourceKind::Sheet) && dates.is_empty() {
             choice.previous_sheets = own_sheets;
         }
@@ -96,6 +103,7 @@ pub(super) fn choose_sheets(claims: &Claims, file: &FileIdentity, name: &SourceN
         _ => last_overlap >= Overlap::Subset || equal_sheet.is_some(),
     };
     let default_kind = remembered_kind.filter(|_| !has_row_dates).unwrap_or(SourceKind::Sheet);
+    choice.is_assumed = answers.source_kind == Some(SourceKind::Correction) && dates.is_empty();
     let kind = answers.source_kind.or((!is_ambiguous).then_some(default_kind));
     choice.question = kind.is_none().then(|| ask_for_kind(name, has_row_dates));
     match kind {

@@ -40,6 +40,9 @@ pub struct RowSource {
     /// The hash of the row's fields, which does not depend on the size of a pack.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) content: Option<String>,
+    /// Without an id, the hash of all the row's cells. It tells apart rows with equal fields.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) row: Option<String>,
     /// The hash of the row's KoboToolbox UUID.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) uuid: Option<String>,
@@ -56,6 +59,9 @@ pub struct RowSource {
     /// Whether the file gave the row no id.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_derived: bool,
+    /// Whether the row has no date, and may replace a reversed entry. It may then precede a count that saw no unbooked document.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) may_replace: bool,
     /// Whether the entry is no row, but reverses the entry of a row that was changed or removed.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_correction: bool,

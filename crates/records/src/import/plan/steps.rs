@@ -79,6 +79,7 @@ impl<'a> StepBuilder<'a> {
         RowSource {
             columns: entry.identity.is_derived().then(|| self.file.column_hash.clone()),
             content: Some(entry.identity.content_hash.clone()),
+            row: entry.identity.is_derived().then(|| entry.identity.cell_hash.clone()),
             uuid: entry.identity.uuid_hash.clone(),
             date: entry.date,
             time: entry.time,

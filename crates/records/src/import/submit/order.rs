@@ -36,6 +36,8 @@ pub struct StatedRequest {
     uncounted_entries: Vec<EntryReference>,
     /// Whether the user must say on which side of this count an entry is, or this movement of the last count.
     pub(super) is_unordered: bool,
+    /// The committed entries whose side of this count the user must say.
+    pub(super) unordered_sequences: Vec<u64>,
 }
 
 impl StatedRequest {
@@ -64,7 +66,11 @@ impl StatedRequest {
 
     /// Returns the request to predict. A count that names an uncommitted entry is taken to follow all entries in doubt.
     pub(super) fn approximate(&self) -> EntryRequest {
-        self.complete(|_| Err(())).unwrap_or_else(|()| EntryRequest { is_counted: Some(true), ..self.request.clone() })
+        self.complete(|_| Err(())).unwrap_or_else(|()| {
+            // Without its cut-off, the node would search for the moment of that figure.
+            let book_quantity = self.request.book_quantity.clone().filter(|_| self.last_entries.is_empty());
+            EntryRequest { is_counted: Some(true), book_quantity, ..self.request.clone() }
+        })
     }
 
     pub(super) fn count_listed_entries(&self) -> usize {
@@ -84,6 +90,8 @@ struct Event<'a> {
     is_live: bool,
     /// Whether it reverses an entry that an import found wrong. No count has seen the goods of that entry.
     is_correction: bool,
+    /// Whether it is an undated row that may replace such an entry.
+    may_replace: bool,
 }
 
 pub(super) struct Timeline<'a> {
@@ -144,6 +152,12 @@ impl<'a> Timeline<'a> {
                     row_line: row.map(|row| row.line),
                     is_live,
                     is_correction: submission.source.as_ref().is_some_and(|source| source.is_correction),
+                    may_replace: submission
+                        .source
+                        .as_ref()
+                        .map_or(submission.has_lost_id() && line.date.is_none() && !submission.is_live(), |source| {
+                            source.may_replace
+                        }),
                 });
             }
         }
@@ -178,6 +192,7 @@ impl<'a> Timeline<'a> {
                 row_line: step.line,
                 is_live: false,
                 is_correction: step.source.is_correction,
+                may_replace: step.source.may_replace,
             }));
         let mut stated = StatedRequest {
             request: step.request.clone(),
@@ -185,6 +200,7 @@ impl<'a> Timeline<'a> {
             counted_entries: Vec::new(),
             uncounted_entries: Vec::new(),
             is_unordered: false,
+            unordered_sequences: Vec::new(),
         };
         match step.request.kind {
             EntryKind::Count => self.order_count(&events[0], &mut stated),
@@ -248,7 +264,8 @@ impl<'a> Timeline<'a> {
             count.time.or(self.answers.counted_at.iter().find_map(get_time)),
             get_default_side(&self.answers.counted_at),
         );
-        let has_cut_off = after_sequence.is_some() || count.line.date.is_none() && book_quantity.is_some();
+        let has_cut_off = after_sequence.is_some()
+            || count.line.date.is_none() && book_quantity.is_some() && self.answers.counted_at.is_empty();
         let is_of_today = !has_cut_off && (time.is_some() || default_side == Some(false));
         let date = count.line.date.or(is_of_today.then_some(self.today));
         let count = &Event { line: Line { date, ..count.line }, time, entry: count.entry.clone(), ..*count };
@@ -264,7 +281,7 @@ impl<'a> Timeline<'a> {
                 // The node refuses a dated count that a later one has superseded.
                 && (event.line.kind != EntryKind::Count || date.is_none() || event.row_line.is_some())
                 // The node knows the other entries since a cut-off.
-                && (!has_cut_off || event.is_correction || event.row_line.is_some() && !event.is_live)
+                && (!has_cut_off || event.is_correction || event.may_replace && after_sequence.is_some() || event.row_line.is_some() && !event.is_live)
         };
         let is_named = |event: &Event| matches!(event.entry, EntryReference::Sequence(it) if self.answers.counted_entries.contains(&it));
         let events = self.events.iter().filter(is_in_doubt);
@@ -274,6 +291,11 @@ impl<'a> Timeline<'a> {
         stated.request.counted_sequences = Some(self.answers.counted_entries.clone()).filter(|it| !it.is_empty());
         stated.request.uncounted_sequences = stated.request.counted_sequences.as_ref().map(|_| Vec::new());
         stated.is_unordered = default_side.is_none() && events.iter().any(|(_, is_before)| is_before.is_none());
+        for (event, _) in events.iter().filter(|(_, is_before)| is_before.is_none()) {
+            if let EntryReference::Sequence(sequence) = event.entry {
+                stated.unordered_sequences.push(sequence);
+            }
+        }
         let follows_all = !has_cut_off && events.iter().all(|(_, is_before)| is_before.or(default_side) == Some(true));
         if follows_all && date.is_none_or(|date| date >= self.today) && time.is_none() {
             // The counter may issue goods while the file is imported.
@@ -291,7 +313,8 @@ impl<'a> Timeline<'a> {
                 events.iter().filter(|(_, is_before)| *is_before == Some(false)).map(|(event, _)| event.last_date);
             stated.request.counted_on = date.or(later_dates.min().filter(|_| !has_cut_off));
             for (event, is_before) in events {
-                match is_before {
+                // Behind a cut-off, the node applies a general answer only to the entries that it doubts itself.
+                match is_before.or(default_side.filter(|_| has_cut_off)) {
                     Some(true) => stated.counted_entries.push(event.entry.clone()),
                     Some(false) => stated.uncounted_entries.push(event.entry.clone()),
                     None => stated.request.is_counted = default_side,

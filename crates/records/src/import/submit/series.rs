@@ -15,6 +15,8 @@ use crate::import::{
 
 /// The most sequence numbers that fit the body of a request.
 const MAX_LISTED_ENTRY_COUNT: usize = 1500;
+/// The most entries that a question names for one count.
+const MAX_NAMED_ENTRY_COUNT: usize = 10;
 
 /// What the node would do with an entry after the earlier ones of its series.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,10 +84,10 @@ pub fn prepare_series<E>(
             );
         }
         let doubts = match &prediction {
-            Prediction::Question(question) if question.code == "counted_entries" => {
+            Prediction::Question(question) if matches!(question.code.as_str(), "counted_entries" | "count_cut_off") => {
                 Some(format!(": {}", question.text))
             }
-            _ => stated.is_unordered.then(String::new),
+            _ => stated.is_unordered.then(|| describe_sequences(&stated.unordered_sequences)),
         };
         if step.request.kind == EntryKind::Count {
             unordered_counts.extend(doubts.map(|text| (step, text)));
@@ -102,14 +104,11 @@ pub fn prepare_series<E>(
             }
             Prediction::Rejected(cause) | Prediction::Refused(cause) => add_error(cause),
             Prediction::Question(question) => match question.code.as_str() {
-                "counted_entries" => {}
+                "counted_entries" | "count_cut_off" => {}
                 _ if is_about_returned_load(step, &question) => {
                     questions.push((step, Question { code: "counted_by_receiver".to_owned(), ..question }))
                 }
                 "lot" => add_error(format!("{} Name it in a column lot.", question.text)),
-                "count_cut_off" => {
-                    add_error(format!("{} Give the count its date, in a column date or with --date.", question.text))
-                }
                 _ => questions.push((step, question)),
             },
             Prediction::Applied => {}
@@ -208,6 +207,17 @@ fn merge_questions(questions: &[(&Step, Question)]) -> Option<Question> {
     };
     let answers = [("Yes", true), ("No", false)];
     Some(Question::new(&first.code, text, answers.map(|(label, value)| Answer::new(label, json!({field: value})))))
+}
+
+/// Returns text such as `, and entries 4, 7`.
+fn describe_sequences(sequences: &[u64]) -> String {
+    match sequences {
+        [] => String::new(),
+        [first, .., last] if sequences.len() > MAX_NAMED_ENTRY_COUNT => {
+            format!(", and {} entries from {first} to {last}", sequences.len())
+        }
+        _ => format!(", and entries {}", Vec::from_iter(sequences.iter().map(u64::to_string)).join(", ")),
+    }
 }
 
 fn ask_for_count_time(counts: &[(&Step, String)], answers: &Answers) -> Question {

@@ -1,0 +1,580 @@
+//! Random histories of a depot whose clerks keep files beside the console. The files are edited, renamed and imported from
+//! two hosts, and the node loses its disk. The user knows what happened and answers each question truthfully. In the end the
+//! ledger must have each event once, and the physical stock. `FIRST_SEED` and `SEED_COUNT` select other seeds.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    panic::{AssertUnwindSafe, catch_unwind},
+};
+
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use slotledger_ledger::Date;
+use slotledger_records::import::{ImportNote, Plan, SubmissionState};
+
+use crate::node::{Node, Stop};
+
+const ITEMS: [(&str, i64); 3] = [("rice", 100_000), ("diesel", 20_000), ("paracetamol", 50_000)];
+const ACTION_COUNT: usize = 60;
+const MAX_ROW_COUNT: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Movement {
+    kind: &'static str,
+    /// The quantity of each of [`ITEMS`].
+    quantities: [u64; 3],
+    card: Option<u64>,
+    date: Date,
+}
+
+#[derive(Clone, Debug)]
+struct Row {
+    /// Its position in the order of all physical events, which is also its id.
+    number: u64,
+    written: Movement,
+    /// What happened, unless the row is a mistake as a whole.
+    truth: Option<Movement>,
+    is_cancelled: bool,
+    /// The entries that were booked for it as it is written.
+    sequences: Vec<u64>,
+    /// The entries that were booked for it before its correction.
+    old_sequences: Vec<u64>,
+    is_imported: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Dates {
+    Column,
+    Title,
+    None,
+}
+
+#[derive(Clone, Debug)]
+struct Document {
+    name: String,
+    /// The source under which this sheet was last imported.
+    source: Option<String>,
+    has_ids: bool,
+    dates: Dates,
+    is_tally: bool,
+    is_log: bool,
+    rows: Vec<Row>,
+    /// The entries of rows that were corrected or removed since.
+    wrong_sequences: BTreeSet<u64>,
+    last_date: Option<Date>,
+}
+
+impl Document {
+    /// Returns the file, and the line of its first row.
+    fn format_file(&self, today: Date) -> (String, u64) {
+        let title_date = self.rows.first().map_or(today, |row| row.written.date);
+        let title = if self.dates == Dates::Title { format!("Date: {title_date}\n") } else { String::new() };
+        let goods_names = if self.is_tally { "rice,diesel,paracetamol" } else { "kind,item,quantity" };
+        let (key_name, date_name) =
+            (if self.has_ids { "id" } else { "No" }, if self.dates == Dates::Column { ",date" } else { "" });
+        let mut file = format!("{title}{key_name},status,card,{goods_names}{date_name}\n");
+        for Row { number, written: Movement { kind, quantities, card, date }, is_cancelled, .. } in &self.rows {
+            let index = quantities.iter().position(|&quantity| quantity > 0).unwrap();
+            let goods = match self.is_tally {
+                true => quantities.map(|quantity| quantity.to_string()).join(","),
+                false => format!("{kind},{},{}", ITEMS[index].0, quantities[index]),
+            };
+            let (status, card) =
+                (if *is_cancelled { "cancelled" } else { "" }, card.map(|it| it.to_string()).unwrap_or_default());
+            let date = if self.dates == Dates::Column { format!(",{date}") } else { String::new() };
+            file += &format!("{number},{status},{card},{goods}{date}\n");
+        }
+        (file, 2 + title.lines().count() as u64)
+    }
+}
+
+/// A count whose sheet is not imported yet.
+struct Stocktake {
+    number: u64,
+    file: String,
+    has_unbooked_documents: bool,
+}
+
+struct World {
+    random: ChaCha8Rng,
+    node: Node,
+    other_host_notes: Vec<ImportNote>,
+    documents: Vec<Document>,
+    /// The physical events.
+    events: Vec<Movement>,
+    next_number: u64,
+    /// By sequence number, the number of the entry's event.
+    event_numbers: BTreeMap<u64, u64>,
+    /// The number of the last count that is booked.
+    count_number: u64,
+    stocktake: Option<Stocktake>,
+    log: String,
+}
+
+/// Returns the number after `label` in each line of the list in `text`.
+fn list_numbers(text: &str, label: &str) -> Vec<u64> {
+    let numbers = text.lines().filter(|line| line.starts_with("  - ")).filter_map(|line| line.split_once(label));
+    numbers.filter_map(|(_, rest)| rest.split([' ', ':']).next()?.parse().ok()).collect()
+}
+
+fn format_list(option: &str, numbers: impl IntoIterator<Item = u64>) -> String {
+    numbers.into_iter().map(|number| format!(" {option} {number}")).collect()
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let mut world = Self {
+            random: ChaCha8Rng::seed_from_u64(seed),
+            node: Node::new(),
+            other_host_notes: Vec::new(),
+            documents: Vec::new(),
+            events: Vec::new(),
+            next_number: 1,
+            event_numbers: BTreeMap::new(),
+            count_number: 0,
+            stocktake: None,
+            log: String::new(),
+        };
+        for name in ["north", "south"] {
+            let dates = *[Dates::Column, Dates::Column, Dates::Title, Dates::None].choose(&mut world.random).unwrap();
+            world.documents.push(Document {
+                name: name.to_owned(),
+                source: None,
+                has_ids: world.random.random_bool(0.35),
+                dates,
+                is_tally: world.random.random_bool(0.3),
+                is_log: dates != Dates::Title && world.random.random_bool(0.5),
+                rows: Vec::new(),
+                wrong_sequences: BTreeSet::new(),
+                last_date: None,
+            });
+        }
+        world
+    }
+
+    fn take_number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.node.minutes = self.next_number as u16;
+        self.next_number
+    }
+
+    fn get_change(&self, item_index: usize) -> i64 {
+        let get_change =
+            |event: &Movement| event.quantities[item_index] as i64 * if event.kind == "receive" { 1 } else { -1 };
+        self.events.iter().map(get_change).sum()
+    }
+
+    /// Few values make equal events frequent.
+    fn draw_movement(&mut self, is_tally: bool) -> Movement {
+        let kind = if is_tally {
+            "issue"
+        } else {
+            ["receive", "receive", "write_off", "issue"].choose(&mut self.random).unwrap()
+        };
+        let mut quantities = [0; 3];
+        for _ in 0..1 + usize::from(is_tally) {
+            quantities[self.random.random_range(0..3)] = self.random.random_range(1..=2);
+        }
+        let card = (kind == "issue").then(|| self.random.random_range(1..=3));
+        Movement { kind, quantities, card, date: self.node.get_date() }
+    }
+
+    fn type_movement(&mut self, Movement { kind, quantities, card, .. }: &Movement, number: u64) -> u64 {
+        let lines = ITEMS.iter().zip(quantities).filter(|(_, quantity)| **quantity > 0);
+        let lines = Vec::from_iter(lines.map(|((item, _), quantity)| json!({"item": item, "quantity": quantity})));
+        let request = match card {
+            Some(card) => json!({"kind": "basket", "household": card, "lines": lines}),
+            None => {
+                json!({"kind": kind, "item": lines[0]["item"], "quantity": lines[0]["quantity"], "occurred_on": "now"})
+            }
+        };
+        let sequence = self.node.type_entry(request.clone());
+        self.log += &format!("typed {sequence}: {request}\n");
+        self.event_numbers.insert(sequence, number);
+        sequence
+    }
+
+    fn append_row(&mut self, index: usize) {
+        let (today, Document { rows, dates, .. }) = (self.node.get_date(), &self.documents[index]);
+        if rows.len() >= MAX_ROW_COUNT || *dates == Dates::Title && rows.iter().any(|row| row.written.date != today) {
+            return self.start_next_sheet(index);
+        }
+        let (movement, number) = (self.draw_movement(self.documents[index].is_tally), self.take_number());
+        let mut row = Row {
+            number,
+            written: movement.clone(),
+            truth: Some(movement.clone()),
+            is_cancelled: false,
+            sequences: Vec::new(),
+            old_sequences: Vec::new(),
+            is_imported: false,
+        };
+        match self.random.random_range(0..16) {
+            0..3 => row.sequences.push(self.type_movement(&movement, number)),
+            3 | 4 => {
+                row.written.quantities = movement.quantities.map(|quantity| quantity + u64::from(quantity > 0) * 2)
+            }
+            5 => row.written.quantities.rotate_left(1),
+            6 => row.written.card = movement.card.map(|card| card + 3),
+            7 if self.documents[index].dates == Dates::Column => row.written.date = today.subtract_days(1),
+            8 | 9 => row.truth = None,
+            _ => {}
+        }
+        self.events.extend(row.truth.clone());
+        self.documents[index].last_date = Some(today);
+        self.documents[index].rows.push(row);
+    }
+
+    /// Corrects each wrong row with `probability`, and imports the result.
+    fn correct_rows(&mut self, index: usize, probability: f64) {
+        // Without ids, a row that leaves a file and an equal one that joins it cannot be told from an unchanged row.
+        let document = &self.documents[index];
+        let is_wrong = |row: &Row| !row.is_cancelled && row.truth.as_ref() != Some(&row.written);
+        if !document.has_ids
+            && document.rows.iter().any(|row| is_wrong(row) && row.is_imported)
+            && document.rows.iter().any(|row| !row.is_imported)
+        {
+            self.import_document(index);
+        }
+        let Document { rows, wrong_sequences, has_ids, .. } = &mut self.documents[index];
+        let (random, mut is_first) = (&mut self.random, true);
+        rows.retain_mut(|row| {
+            if !is_wrong(row) || !random.random_bool(probability) || !*has_ids && !std::mem::take(&mut is_first) {
+                return true;
+            }
+            wrong_sequences.extend(&row.sequences);
+            (row.old_sequences, row.is_imported) = (std::mem::take(&mut row.sequences), false);
+            row.written = row.truth.clone().unwrap_or(row.written.clone());
+            row.is_cancelled = row.truth.is_none();
+            row.truth.is_some() || random.random_bool(0.4)
+        });
+        self.import_document(index);
+    }
+
+    fn finish_document(&mut self, index: usize) {
+        self.import_document(index);
+        while self.documents[index].rows.iter().any(|row| !row.is_cancelled && row.truth.as_ref() != Some(&row.written))
+        {
+            self.correct_rows(index, 1.0);
+        }
+    }
+
+    fn start_next_sheet(&mut self, index: usize) {
+        self.finish_document(index);
+        let (today, number) = (self.node.get_date(), self.take_number());
+        let document = &mut self.documents[index];
+        if document.is_log {
+            // An export of the latest rows.
+            let start = document.rows.iter().rposition(|row| !row.is_cancelled).unwrap_or(0).min(3);
+            document.rows.drain(..start);
+            return self.import_document(index);
+        }
+        // Files of one name and one date are versions of each other.
+        if document.dates != Dates::None && document.last_date >= Some(today.subtract_days(1))
+            || self.random.random_bool(0.4)
+        {
+            document.name = format!("sheet{number}");
+        }
+        (document.rows, document.source) = (Vec::new(), None);
+    }
+
+    fn reverse_entries(&mut self, sequences: BTreeSet<u64>) {
+        for sequence in sequences {
+            self.log += &format!("reversed {sequence}\n");
+            self.node.reverse_entry(sequence);
+            self.event_numbers.insert(self.node.submissions.len() as u64 - 1, self.event_numbers[&sequence]);
+        }
+    }
+
+    fn import_document(&mut self, index: usize) {
+        let document = self.documents[index].clone();
+        if document.rows.is_empty() && document.source.is_none() {
+            return;
+        }
+        let (file, first_line) = document.format_file(self.node.get_date());
+        let get_row = |line: u64| &document.rows[(line - first_line) as usize];
+        let (mut options, mut source) = (String::new(), document.name.clone());
+        // The manual demands these options for a correction that has no row in common with the earlier file.
+        if let Some(earlier_source) =
+            document.source.as_ref().filter(|_| document.rows.iter().all(|row| !row.is_imported || row.is_cancelled))
+        {
+            (options, source) = (format!("--source {earlier_source} --source-kind correction"), earlier_source.clone());
+        }
+        self.node.name = document.name.clone();
+        self.log += &format!("import {} on {}:\n{file}", document.name, self.node.get_date());
+        let mut wrong_sequences = document.wrong_sequences.clone();
+        let plan = loop {
+            assert!(options.len() < 1000, "the questions do not end");
+            let (code, text) = match self.node.import_file(&file, &options) {
+                Ok(plan) => break plan,
+                Err(Stop::Question(question)) => (question.code, question.text),
+                Err(Stop::Errors(errors)) => ("error".to_owned(), errors.concat()),
+            };
+            self.log += &format!("  with {options:?}: {code} {}\n", text.replace('\n', "\n  "));
+            let (lines, sequences) = (list_numbers(&text, "- line "), list_numbers(&text, "entry "));
+            let answer = match code.as_str() {
+                "source" => {
+                    source = document.source.clone().unwrap_or(source);
+                    format!(
+                        " --source {source}{}",
+                        if document.source.is_some() { " --source-kind correction" } else { "" }
+                    )
+                }
+                "source_kind" if document.source.is_none() => " --source-kind sheet".to_owned(),
+                "source_kind" if document.is_log && document.dates == Dates::None => " --source-kind log".to_owned(),
+                "source_kind" => " --source-kind correction".to_owned(),
+                "matching_rows" => {
+                    let list_entries = |line| {
+                        let Row { sequences, old_sequences, .. } = get_row(line);
+                        Vec::from_iter(
+                            sequences.iter().chain(old_sequences.iter().filter(|it| wrong_sequences.contains(it))),
+                        )
+                    };
+                    let wrong_pairs =
+                        lines.iter().zip(&sequences).filter(|(line, it)| !list_entries(**line).contains(it));
+                    let exceptions = String::from_iter(wrong_pairs.map(|(&line, _)| match &list_entries(line)[..] {
+                        [] => format!(" --new-lines {line}"),
+                        entries => entries.iter().map(|sequence| format!(" --booked-as {line}={sequence}")).collect(),
+                    }));
+                    match exceptions.is_empty() {
+                        true => " --matching-rows skip".to_owned(),
+                        false
+                            if document
+                                .rows
+                                .iter()
+                                .all(|row| row.sequences.is_empty() && row.old_sequences.is_empty()) =>
+                        {
+                            " --matching-rows book".to_owned()
+                        }
+                        false => exceptions,
+                    }
+                }
+                "changed_rows" if BTreeSet::from_iter(sequences) == wrong_sequences => {
+                    " --changed-rows reverse".to_owned()
+                }
+                "changed_rows" | "unmatched_entries" | "error" if !wrong_sequences.is_empty() => {
+                    assert!(code != "error" || text.contains("by hand"), "{text}");
+                    self.reverse_entries(std::mem::take(&mut wrong_sequences));
+                    options = options.replace(" --changed-rows reverse", "").replace(" --matching-rows skip", "");
+                    // The answers about the reversed entries no longer hold.
+                    options.truncate(options.find(" --booked-as").unwrap_or(options.len()));
+                    String::new()
+                }
+                "changed_rows" if document.source.is_none() && !options.contains("--source-kind") => {
+                    " --source-kind sheet".to_owned()
+                }
+                "changed_rows" => " --changed-rows book".to_owned(),
+                "unmatched_entries" => " --unmatched-entries keep".to_owned(),
+                "counted_goods" => {
+                    let lines = (first_line..).take(document.rows.len());
+                    " --is-counted false".to_owned()
+                        + &format_list(
+                            "--counted-lines",
+                            lines.filter(|&line| get_row(line).number < self.count_number),
+                        )
+                }
+                _ => panic!("unexpected {code}: {text}"),
+            };
+            options += &answer;
+        };
+        self.log +=
+            &format!("  with {options:?}: {:?}\n", Vec::from_iter(plan.steps.iter().map(|step| step.describe())));
+        self.record_import(index, &plan, first_line);
+        self.documents[index].source = Some(source);
+    }
+
+    /// Notes the entry numbers that the import has printed, by which the user later recognizes the entries.
+    fn record_import(&mut self, index: usize, plan: &Plan, first_line: u64) {
+        let first_sequence = (self.node.submissions.len() - plan.steps.len()) as u64;
+        let document = &mut self.documents[index];
+        for (step, sequence) in plan.steps.iter().zip(first_sequence..) {
+            let number = match step.line {
+                Some(line) => document.rows[(line - first_line) as usize].number,
+                None => self.event_numbers[&step.request.target_sequence.unwrap()],
+            };
+            self.event_numbers.insert(sequence, number);
+        }
+        for (row, line) in document.rows.iter_mut().zip(first_line..) {
+            let new_sequences =
+                plan.steps.iter().zip(first_sequence..).filter(|(step, _)| step.line == Some(line)).map(|(_, it)| it);
+            let kept_sequences =
+                plan.kept_rows.iter().filter(|kept| kept.line == line).map(|kept| kept.entry_index as u64);
+            // Of equal entries, the import may take another one for the row than the user does.
+            let has_entry = !row.sequences.is_empty();
+            row.sequences.extend(new_sequences.chain(kept_sequences.filter(|_| !has_entry)));
+            row.is_imported = true;
+            row.old_sequences.clear();
+        }
+        document.wrong_sequences.clear();
+    }
+
+    fn count_stock(&mut self) {
+        let (number, date) = (self.take_number(), self.node.get_date());
+        let mut rows = self.documents.iter().flat_map(|document| &document.rows);
+        let has_unbooked_documents = rows.any(|row| !row.is_cancelled && row.sequences.is_empty());
+        let counts = Vec::from_iter(
+            ITEMS.iter().enumerate().map(|(index, (item, stock))| (item, stock + self.get_change(index))),
+        );
+        self.log += &format!(
+            "counted {counts:?} after entry {:?}, {has_unbooked_documents}\n",
+            self.node.submissions.len().checked_sub(1)
+        );
+        let after_sequence = self.node.submissions.len().checked_sub(1).filter(|_| self.random.random_bool(0.5));
+        if self.random.random_bool(0.5) {
+            for (item, quantity) in counts {
+                self.node.type_entry(json!({"kind": "count", "item": item, "quantity": quantity, "has_unbooked_documents": has_unbooked_documents}));
+            }
+            self.record_count(number);
+        } else {
+            let cut_off = after_sequence.map(|sequence| sequence.to_string()).unwrap_or_default();
+            let rows = String::from_iter(
+                counts.iter().map(|(item, quantity)| format!("{number},{item},{quantity},{cut_off},{date}\n")),
+            );
+            let file = format!("No,item,counted,after_sequence,date\n{rows}");
+            self.stocktake = Some(Stocktake { number, file, has_unbooked_documents });
+        }
+    }
+
+    fn import_stocktake(&mut self, Stocktake { number, file, has_unbooked_documents }: Stocktake) {
+        let mut options = format!("--has-unbooked-documents {has_unbooked_documents}");
+        self.node.name = format!("stocktake{number}");
+        while let Err(stop) = self.node.import_file(&file, &options) {
+            self.log += &format!("import of {file} with {options:?}: {stop:?}\n");
+            assert!(options.len() < 3000, "the questions do not end");
+            let Stop::Question(question) = stop else { panic!("the sheet is refused") };
+            // The count saw the stock without each mistaken entry.
+            let is_reversal =
+                |sequence: u64| self.node.submissions[sequence as usize].request.target_sequence.is_some();
+            let earlier_entries = self
+                .event_numbers
+                .iter()
+                .filter(|(it, other)| **other < number || is_reversal(**it))
+                .map(|(sequence, _)| *sequence);
+            options += &match question.code.as_str() {
+                "counted_at" if self.event_numbers.values().all(|other| *other < number) => {
+                    " --counted-at end".to_owned()
+                }
+                "counted_at" => " --counted-at start".to_owned() + &format_list("--counted-entries", earlier_entries),
+                "newer_count" => " --is-newer-count true".to_owned(),
+                "matching_rows" => " --matching-rows book".to_owned(),
+                "unmatched_entries" => " --unmatched-entries keep".to_owned(),
+                "changed_rows" => " --changed-rows book".to_owned(),
+                code => panic!("unexpected {code}"),
+            };
+        }
+        self.log += &format!("imported the count with {options:?}\n");
+        self.record_count(number);
+    }
+
+    fn record_count(&mut self, number: u64) {
+        self.count_number = number;
+        for sequence in 0..self.node.submissions.len() as u64 {
+            self.event_numbers.entry(sequence).or_insert(number);
+        }
+    }
+
+    fn run_action(&mut self) {
+        let index = self.random.random_range(0..self.documents.len());
+        match self.random.random_range(0..40) {
+            0..14 => self.append_row(index),
+            14..21 => self.import_document(index),
+            21..25 => self.correct_rows(index, 0.7),
+            25..28 => {
+                let (movement, number) = (self.draw_movement(false), self.take_number());
+                self.type_movement(&movement, number);
+                self.events.push(movement);
+            }
+            28..31 => {
+                let day_count = if self.random.random_bool(0.1) { 20 } else { self.random.random_range(1..=2) };
+                self.node.set_date(self.node.get_date().add_days(day_count));
+            }
+            31 | 32 => match self.stocktake.take() {
+                Some(stocktake) => self.import_stocktake(stocktake),
+                None => self.count_stock(),
+            },
+            33 => {
+                // Rows that may be equal keep their order, since nothing else tells them apart.
+                let salt: u64 = self.random.random();
+                let hasher = BuildHasherDefault::<DefaultHasher>::default();
+                self.documents[index]
+                    .rows
+                    .sort_by_key(|row| hasher.hash_one((salt, row.written.kind, row.written.card)));
+            }
+            34 | 35 => self.documents[index].name = format!("copy{}", self.take_number()),
+            36 | 37 => {
+                self.log += "other host\n";
+                std::mem::swap(&mut self.node.host_notes, &mut self.other_host_notes);
+            }
+            38 if self.random.random_bool(0.5) => {
+                self.log += "lost disk\n";
+                self.node.lose_disk();
+            }
+            _ => self.start_next_sheet(index),
+        }
+    }
+
+    /// Compares the JSON of the standing entries with the physical events.
+    fn assert_ledger_is_true(&self) {
+        let mut entries = Vec::new();
+        for submission in self.node.submissions.iter().filter(|it| it.state == SubmissionState::Accepted) {
+            let entry = json!(submission.request);
+            let kind = entry["kind"].as_str().unwrap().replace("late_", "").replace("basket", "issue");
+            let date = [&entry["issued_on"], &entry["occurred_on"]]
+                .into_iter()
+                .find_map(|date| date.as_str()?.parse::<Date>().ok());
+            let lines: &[Value] = entry["lines"].as_array().map_or(std::slice::from_ref(&entry), Vec::as_slice);
+            for line in lines.iter().filter(|_| kind != "count" && kind != "reverse") {
+                entries.push((
+                    date,
+                    format!("{kind} {} {} {:?}", line["item"], line["quantity"], entry["household"].as_u64()),
+                ));
+            }
+        }
+        let mut events = Vec::new();
+        for Movement { kind, quantities, card, date } in &self.events {
+            let lines = ITEMS.iter().zip(quantities).filter(|(_, quantity)| **quantity > 0);
+            events.extend(lines.map(|((item, _), quantity)| (*date, format!("{kind} {item:?} {quantity} {card:?}"))));
+        }
+        // The entries without a date take the events that are left.
+        entries.sort_by_key(|(date, _)| date.is_none());
+        for (date, entry) in entries {
+            let index = events
+                .iter()
+                .position(|(other_date, event)| *event == entry && date.is_none_or(|it| it == *other_date));
+            events.swap_remove(index.unwrap_or_else(|| panic!("no event is left for the entry {entry} of {date:?}")));
+        }
+        assert_eq!(events, [], "these events are not booked");
+        for (index, (item, _)) in ITEMS.iter().enumerate() {
+            assert_eq!(self.node.get_change(item), self.get_change(index), "the change of the stock of {item}");
+        }
+    }
+
+    fn run_history(&mut self) {
+        (0..ACTION_COUNT).for_each(|_| self.run_action());
+        if let Some(stocktake) = self.stocktake.take() {
+            self.import_stocktake(stocktake);
+        }
+        (0..self.documents.len()).for_each(|index| self.finish_document(index));
+        self.assert_ledger_is_true();
+    }
+}
+
+#[test]
+fn after_random_edits_and_true_answers_the_ledger_has_each_event_once() {
+    let read_variable = |name, default| std::env::var(name).map_or(default, |text| text.parse::<u64>().unwrap());
+    let first_seed = read_variable("FIRST_SEED", 0);
+    let failures = Vec::from_par_iter(
+        (first_seed..first_seed + read_variable("SEED_COUNT", 500)).into_par_iter().filter_map(|seed| {
+            let mut world = World::new(seed);
+            catch_unwind(AssertUnwindSafe(|| world.run_history()))
+                .err()
+                .map(|error| (seed, world.log + error.downcast_ref::<String>().map_or("", String::as_str)))
+        }),
+    );
+    if let Some((seed, log)) = failures.iter().min_by_key(|(_, log)| log.len()) {
+        panic!("{} histories failed. The shortest has seed {seed}:\n{log}", failures.len());
+    }
+}
