@@ -172,7 +172,7 @@ fn a_restored_node_does_not_book_a_file_again_from_another_machine() {
     let mut cluster = TestCluster::start(4);
     let file = "id,kind,item,Quantity (kg),Book quantity (kg)\ncount-1,count,rice,99992,100000\ndelivery-1,receive,rice,500,\n";
     cluster.write_file("january.csv", file);
-    expect_success(cluster.run_command_line(0, "import january.csv"));
+    expect_success(cluster.run_command_line(0, "import january.csv --has-unbooked-documents false"));
     expect_success(cluster.run_command_line(0, "export archive ledger.archive"));
     cluster.write_file("exported.csv", &expect_success(cluster.run_offline("export entries ledger.archive")));
     expect_failure(cluster.run_command_line(0, "import exported.csv"), "already booked");
@@ -184,11 +184,11 @@ fn a_restored_node_does_not_book_a_file_again_from_another_machine() {
     cluster.start_node(0).unwrap();
     cluster.wait_until_ready(0);
     let import_file = |options| cluster.run_command_line(0, &format!("import january.csv --state-dir other {options}"));
-    expect_failure(import_file(""), "(receive, 500 kg of rice), whose id the node lost with its disk");
+    expect_failure(import_file(""), "line 3 (receive, 500 kg of rice) may be entry");
     assert!(expect_success(import_file("--matching-rows skip")).starts_with("0 applied, 2 imported earlier"));
 
     cluster.write_file("january.csv", &file.replace("500", "550"));
-    expect_failure(import_file("--matching-rows skip"), "line 3: the row may be an edited form of entry");
+    expect_failure(import_file("--matching-rows skip"), "line 3 (receive, 550 kg of rice) differs from entry");
     let lost_entries: Value =
         cluster.get_client(0).read("/v1/entries", &[("without_id", "true".into()), ("item", "rice".into())]).unwrap();
     let delivery = &lost_entries["entries"][0];
@@ -199,14 +199,15 @@ fn a_restored_node_does_not_book_a_file_again_from_another_machine() {
     assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_992 + 550);
 
     cluster.write_file("february.csv", "id,kind,item,quantity\ndelivery-2,receive,rice,500\n");
-    expect_failure(cluster.run_command_line(0, "import february.csv"), "line 2: the row equals");
-    expect_success(cluster.run_command_line(0, "import february.csv --matching-rows book"));
+    // The equal lost entry is reversed, so this row cannot be booked already.
+    assert!(expect_success(cluster.run_command_line(0, "import february.csv")).starts_with("1 applied"));
 
     // Only the lost entries tell which of these figures the ledger has shown since the count.
-    let output = cluster.run_command_line(0, "submit count rice 100300 --book-quantity 100300");
-    expect_failure(output, "has not shown book_quantity");
-    let submit = "submit count rice 100490 --book-quantity 100492";
-    expect_failure(cluster.run_command_line(0, submit), "was booked after the ledger showed book_quantity");
-    expect_success(cluster.run_command_line(0, &format!("{submit} --ignore-later-counts")));
+    let output =
+        cluster.run_command_line(0, "submit count rice 100300 --book-quantity 100300 --has-unbooked-documents false");
+    expect_failure(output, "no record that the ledger ever showed 100300 kg");
+    let submit = "submit count rice 100490 --book-quantity 100492 --has-unbooked-documents false";
+    expect_failure(cluster.run_command_line(0, submit), "which takes back a receipt of 500 kg");
+    expect_success(cluster.run_command_line(0, &format!("{submit} --is-counted false")));
     assert_eq!(cluster.get_stock(0, 0, "rice", 0), 99_992 + 550 + 500 - 2);
 }
