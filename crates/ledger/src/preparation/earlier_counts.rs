@@ -29,7 +29,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                 return ControlFlow::Break(());
             }
             let change: i128 = entry.iter_movements(&line).map(|movement| i128::from(movement.quantity)).sum();
-            level = level.map(|level| level - change);
+            level = level.filter(|_| entry.has_effects).map(|level| level - change);
             if entry.sequence <= count.end_sequence
                 && self.ledger.get_reversing_sequence(self.depot, entry.sequence).is_none()
             {
@@ -42,7 +42,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         };
         let search_end = match self.queued_entries.iter().rev().try_for_each(&mut visit) {
             ControlFlow::Break(()) => SearchEnd::Complete,
-            ControlFlow::Continue(()) => self.visit_history(u64::MAX, |entry| visit(&entry))?,
+            ControlFlow::Continue(()) => self.visit_stored_entries(u64::MAX, |entry| visit(&entry))?,
         };
         Ok(has_count || search_end != SearchEnd::Complete)
     }
@@ -51,7 +51,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
 /// If `entry` may be an applied count of `line`'s item and lot, returns its book quantity as far as that is known.
 fn find_book_quantity(entry: &PastEntry, line: &Line) -> Option<Option<u64>> {
     let mut movements = entry.iter_movements(line);
-    if !movements.any(|it| it.kind == MovementKind::CountAdjustment && !it.is_reversal) {
+    if entry.has_effects && !movements.any(|it| it.kind == MovementKind::CountAdjustment && !it.is_reversal) {
         return None;
     }
     match entry.entry.as_ref().map(EncodedEntry::decode) {

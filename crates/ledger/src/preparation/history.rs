@@ -24,6 +24,8 @@ pub struct PastEntry {
     pub entry: Option<EncodedEntry>,
     /// Its movements, which are none if it was rejected.
     pub movements: Vec<Movement>,
+    /// Whether `date` and `movements` are known. Release 0.1.0 stored only the entry.
+    pub has_effects: bool,
 }
 
 /// The position of an entry when its node accepted it. While it is pending, the date may change, and entries that the node
@@ -85,6 +87,7 @@ impl PastEntry {
                 sequence: execution.sequences[index],
                 date: execution.date(),
                 acceptance: None,
+                has_effects: true,
                 entry: Some(entry.clone()),
                 movements: movements.iter().take_while(|movement| movement.entry_index == index).cloned().collect(),
             }
@@ -117,8 +120,22 @@ impl PastEntry {
 }
 
 impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
-    /// Visits the committed entries below `end_sequence`, newest first.
+    /// Visits the committed entries below `end_sequence`, newest first, as far as their effects are known.
     pub(super) fn visit_history(
+        &self,
+        end_sequence: u64,
+        mut visit: impl FnMut(PastEntry) -> ControlFlow<()>,
+    ) -> Result<SearchEnd, PrepareError<H::Error>> {
+        let mut has_effects = true;
+        let search_end = self.visit_stored_entries(end_sequence, |entry| {
+            has_effects = entry.has_effects;
+            if has_effects { visit(entry) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(if has_effects { search_end } else { SearchEnd::Gap })
+    }
+
+    /// Visits the committed entries below `end_sequence`, newest first.
+    pub(super) fn visit_stored_entries(
         &self,
         end_sequence: u64,
         mut visit: impl FnMut(PastEntry) -> ControlFlow<()>,

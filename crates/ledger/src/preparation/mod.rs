@@ -90,6 +90,7 @@ impl Ledger {
             sequence,
             date: self.date(),
             acceptance: None,
+            has_effects: true,
             entry: Some(entry.clone()),
             movements,
         }));

@@ -61,6 +61,20 @@ fn document_up_to_the_upgrade_asks_nothing_if_complete_history_shows_no_count() 
 }
 
 #[test]
+fn history_without_movements_shows_counts_but_no_figures() {
+    let mut valley = Valley::with_rule_version(1);
+    let issue = valley.apply_unprepared(0, create_issue(1, 5));
+    let write_off = valley.apply_unprepared(0, json!({"kind": "write_off", "item": "diesel", "quantity": 1}));
+    let diesel = valley.fixture.get_stock(0, "diesel");
+    valley.apply_unprepared(0, json!({"kind": "count", "item": "diesel", "quantity": diesel}));
+    valley.lose_effects(0);
+    upgrade_rules(&mut valley);
+    assert_eq!(valley.compute_stock(0, create_reverse(issue)), 100_000);
+    valley.get_question(0, &create_reverse(write_off), "counted_reversal");
+    valley.get_question(0, &merge_fields(create_count(5), json!({"book_quantity": 99_995})), "count_cut_off");
+}
+
+#[test]
 fn reversal_and_waybill_ask_behind_a_count_of_any_earlier_version() {
     for (rule_version, quantity) in [1, 2, 3].into_iter().flat_map(|it| [(it, 100_450), (it, 99_950)]) {
         let mut valley = Valley::with_rule_version(rule_version);

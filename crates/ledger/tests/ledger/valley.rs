@@ -127,6 +127,13 @@ impl Valley {
         self.nodes[usize::from(depot)] = Node { has_gap: true, ..Node::default() };
     }
 
+    /// Leaves of `depot`'s history what release 0.1.0 stored.
+    pub fn lose_effects(&mut self, depot: NodeIndex) {
+        for entry in &mut self.nodes[usize::from(depot)].history {
+            (entry.has_effects, entry.movements) = (false, Vec::new());
+        }
+    }
+
     pub fn prepare_entry(&self, depot: NodeIndex, request: &Value) -> Result<EncodedEntry, PrepareError<Infallible>> {
         let node = &self.nodes[usize::from(depot)];
         let queued_entries = Vec::from_iter(node.queue.iter().map(|(entry, _)| entry.clone()));

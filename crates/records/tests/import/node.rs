@@ -52,6 +52,7 @@ impl State {
         let reason = execution.outcomes[0].rejection().map(|rejection| rejection.describe(self.ledger.catalog()));
         let (sequence, date, movements) = (execution.sequences[0], execution.date(), execution.movements.clone());
         self.history.extend((depot == 0).then_some(PastEntry {
+            has_effects: true,
             sequence,
             date,
             acceptance: None,

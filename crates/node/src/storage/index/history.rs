@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use rusqlite::Connection;
-use slotledger_ledger::PastEntry;
+use slotledger_ledger::{Date, PastEntry};
 use slotledger_replica::SubmissionState;
 
 use super::effects::Effects;
@@ -31,14 +31,17 @@ pub fn visit_entries(
             let state = submission.as_ref().map(|submission| &submission.state);
             matches!(state, Some(SubmissionState::Committed(position, _)) if position.height > gap_height)
         });
-        let Some(data) = data.filter(|_| sequence + 1 == first_sequence || is_after_gaps) else {
+        if sequence + 1 < first_sequence && !is_after_gaps {
             result = Some(false);
             break;
-        };
-        let Effects { date, movements } = decode_value("effects", &sequence.to_le_bytes(), &data)?;
+        }
+        let effects = data.map(|data| decode_value("effects", &sequence.to_le_bytes(), &data)).transpose()?;
+        let has_effects = effects.is_some();
+        let Effects { date, movements } = effects.unwrap_or(Effects { date: Date::default(), movements: Vec::new() });
         let acceptance = submission.as_ref().and_then(|submission| submission.context.acceptance);
         let entry = submission.map(|submission| submission.entry);
-        result = visit(PastEntry { sequence, date, acceptance, entry, movements }).break_value().map(|()| true);
+        result =
+            visit(PastEntry { sequence, date, acceptance, entry, movements, has_effects }).break_value().map(|()| true);
         first_sequence = sequence;
     }
     // A hidden row would pass for a boot entry or for the end of the history, and a damaged ticket for another submission.
