@@ -55,12 +55,20 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             None if self.committed_ledger.rule_version() < FACTS_RULE_VERSION => true,
             None => return Err(self.create_documents_question().into()),
         };
-        let (window, executor) = (self.find_window(line, book_quantity)?, self.ledger.create_executor());
+        let (mut window, executor) = (self.find_window(line, book_quantity)?, self.ledger.create_executor());
         let last_count = executor.find_last_count(self.depot, line.item, line.lot.as_ref());
         let changes = executor.get_external_changes(self.depot, line.item);
         let mut ordering = Ordering::default();
+        if let (Some(window), Some(count)) = (&mut window, &last_count) {
+            self.check_not_superseded(line, window, count)?;
+            // This count is the newer one, so it follows whatever precedes the last count's cut-off.
+            if count.origin == CountOrigin::Count {
+                window.end_sequence = window.end_sequence.max(count.end_sequence);
+                window.uncertain_end_sequence = window.uncertain_end_sequence.max(count.end_sequence);
+                window.entries.retain(|entry| entry.sequence >= count.end_sequence);
+            }
+        }
         if let Some(window) = &window {
-            last_count.as_ref().map_or(Ok(()), |count| self.check_not_superseded(line, window, count))?;
             for entry in window.entries.iter().chain(&self.queued_entries) {
                 self.order_entry(line, entry, window, has_unbooked_documents, &mut ordering)?;
             }

@@ -151,6 +151,17 @@ fn count_on_a_date_is_ordered_against_the_last_count() {
 }
 
 #[test]
+fn newer_count_does_not_ask_about_the_entries_before_the_last_one() {
+    let mut valley = create_started_valley();
+    valley.apply_request(0, create_movement(700));
+    valley.apply_request(0, create_count(100_700));
+    valley.apply_request(0, create_issue(1, 15));
+    let count = merge_fields(create_count(100_690), json!({"counted_on": "2027-03-01"}));
+    let count = valley.add_answer(0, count, "newer_count", 0);
+    assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [100_690, 100_675]);
+}
+
+#[test]
 fn late_document_between_a_cut_off_and_its_count_is_ordered_like_a_later_one() {
     let confirmation = json!({"kind": "confirm", "item": "rice", "quantity": 500, "counterparty": 1});
     for is_pending in [false, true] {
