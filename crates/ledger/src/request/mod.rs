@@ -226,11 +226,11 @@ impl EntryRequest {
 
     /// Returns whether the request corrects the books or overrides a rule, and so needs a supervisor.
     pub fn needs_supervisor(&self) -> bool {
-        use EntryKind::{Basket, Confirm, Flag, Issue, Receive, Return, Transfer};
+        use EntryKind::*;
         match self.kind {
             Receive | Issue | Basket | Transfer | Confirm | Flag => false,
             Return => self.counterparty.is_none(),
-            _ => true,
+            WriteOff | Count | Reverse | ReplaceCard | LateIssue | CorrectExpiry | Admin | Calendar | Boot => true,
         }
     }
 

@@ -1,10 +1,12 @@
 //! Late documents and reversals behind a count. Each depot starts with 100,000 kg of rice on 1 March.
 
+use rand::{Rng, SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use slotledger_ledger::MovementKind;
+use slotledger_ledger::{EncodedEntry, MovementKind};
 
 use crate::{
-    fixture::{create_issue, create_lot_receive, create_reverse, create_transfer},
+    fixture::{count_applied, create_issue, create_lot_receive, create_reverse, create_transfer},
     valley::{
         Valley, create_count, create_late_issue, create_lot_count, create_movement, create_open_count, merge_fields,
     },
@@ -394,5 +396,30 @@ fn facts_cost_bytes_only_on_late_entries_and_counts() {
         let entry = valley.prepare_entry(0, &request).unwrap();
         assert_eq!(entry.as_bytes().len() - entry.to_content().as_bytes().len(), expected_size, "{request}");
         assert_eq!(entry.to_content(), valley.fixture.resolve_request(request).to_content());
+    }
+}
+
+#[test]
+fn arbitrary_facts_keep_the_stock_equal_to_the_sum_of_its_movements() {
+    let (mut rng, mut valley) = (ChaCha8Rng::seed_from_u64(0), Valley::new());
+    let (mut stock, mut applied_count) = (valley.get_rice(0) as i64, 0);
+    while applied_count < 3000 {
+        let sequence = valley.get_next_sequence(0).saturating_sub(rng.random_range(0..9));
+        let requests =
+            [create_count(100_000), create_reverse(sequence), json!({"kind": "return", "waybill": sequence})];
+        let request =
+            requests.into_iter().chain(list_movements().map(|(request, _)| request)).choose(&mut rng).unwrap();
+        let body = valley.fixture.resolve_request(request).to_content();
+        // The prefix ends wherever its fields do, so each of its lengths is tried.
+        let mut prefix: [u8; 40] =
+            std::array::from_fn(|_| rng.random::<u8>() | rng.random::<u8>() & rng.random::<u8>());
+        prefix[0] = 0xf0 | prefix[0] & 7;
+        let parse_entry = |length| EncodedEntry::from_bytes(&[&prefix[..length], body.as_bytes()].concat()).ok();
+        let Some(entry) = (1..prefix.len()).find_map(parse_entry) else { continue };
+        valley.queue_entry(0, entry);
+        let execution = valley.commit_queue(0);
+        stock += execution.movements.iter().filter(|it| it.item == 0).map(|it| it.quantity).sum::<i64>();
+        applied_count += count_applied(&execution);
+        assert_eq!(valley.get_rice(0) as i64, stock);
     }
 }
