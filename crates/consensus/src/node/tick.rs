@@ -99,7 +99,7 @@ impl Node {
         }
         if slot.is_multiple_of(TERRAIN_UPDATE_SLOTS) {
             self.grid.peers.update_dead_share(self.chain.ledger().committee());
-            self.grid.leadership.set_rugged(self.grid.peers.matrix().is_rugged() || self.link.is_remote());
+            self.grid.leadership.set_rugged(self.grid.peers.matrix().is_rugged());
         }
     }
 

@@ -15,6 +15,8 @@ const RUGGED_DEAD_SHARE: f32 = 0.06;
 const CLEARLY_RUGGED_DEAD_SHARE: f32 = 0.085;
 /// A gateway claims a remote node from this share of its owner frames on.
 const MIN_REMOTE_LINK_QUALITY: f32 = 0.25;
+/// A node that more nodes hear well is at an end of the main valley rather than in a side valley.
+const MAX_GATEWAY_COUNT: usize = 12;
 /// More would leave a frame no room for its row.
 const MAX_REMOTE_NODE_COUNT: usize = 24;
 
@@ -58,6 +60,8 @@ pub struct LinkMatrix {
     /// The share of each node's owner frames that this node receives. No leader influences it.
     own_qualities: Vec<f32>,
     dead_share: f32,
+    /// Whether this node has more dead links than faulty nodes explain.
+    has_many_dead_links: bool,
 }
 
 impl Default for LinkMatrix {
@@ -67,6 +71,7 @@ impl Default for LinkMatrix {
             own_row: Row::default(),
             own_qualities: vec![0.0; MAX_NODE_COUNT],
             dead_share: 0.0,
+            has_many_dead_links: false,
         }
     }
 }
@@ -137,12 +142,23 @@ impl LinkMatrix {
     /// Returns those of `nodes` that more than `faulty_count` nodes hear without calling them remote. So many liars can
     /// neither make a node of the main valley remote, nor hide a side valley.
     pub(super) fn filter_central_nodes(&self, nodes: NodeSet, faulty_count: usize) -> NodeSet {
-        let mut receiver_counts = [0; MAX_NODE_COUNT];
+        self.filter_by_receivers(nodes, faulty_count, |row| {
+            row.get_senders(LinkClass::Weak).difference(&row.remote_nodes)
+        })
+    }
+
+    /// Returns those of `nodes` that so few nodes hear well that ordinary relays cannot serve them.
+    pub fn filter_isolated_nodes(&self, nodes: NodeSet) -> NodeSet {
+        nodes.difference(&self.filter_by_receivers(nodes, MAX_GATEWAY_COUNT, |row| row.get_senders(LinkClass::Good)))
+    }
+
+    /// Returns those of `nodes` that are among `get_senders` of more than `row_count` rows.
+    fn filter_by_receivers(&self, nodes: NodeSet, row_count: usize, get_senders: fn(&Row) -> NodeSet) -> NodeSet {
+        let mut counts = [0; MAX_NODE_COUNT];
         for row in self.rows.iter().flatten().filter(|_| !nodes.is_empty()) {
-            let heard_nodes = row.get_senders(LinkClass::Weak).intersection(&nodes).difference(&row.remote_nodes);
-            heard_nodes.iter().for_each(|node| receiver_counts[usize::from(node)] += 1);
+            get_senders(row).intersection(&nodes).iter().for_each(|node| counts[usize::from(node)] += 1);
         }
-        nodes.iter().filter(|&node| receiver_counts[usize::from(node)] > faulty_count).collect()
+        nodes.iter().filter(|&node| counts[usize::from(node)] > row_count).collect()
     }
 
     /// Returns whether most of the nodes that `node` claims to hear well deny that link. It has then lied, or sent
@@ -165,7 +181,7 @@ impl LinkMatrix {
 
     /// Returns whether so many links are dead that rounds are long, and a leader's position matters (rules L8 and L9).
     pub fn is_rugged(&self) -> bool {
-        self.dead_share >= RUGGED_DEAD_SHARE
+        self.dead_share >= RUGGED_DEAD_SHARE || self.has_many_dead_links
     }
 
     /// Returns whether the other nodes probably find the terrain rugged too.
@@ -176,6 +192,9 @@ impl LinkMatrix {
     /// Estimates the share of dead links among `members`, without the `faulty_count` nodes that have the most. So many
     /// nodes cannot raise it much, whether they fail, hide their frames or publish false rows (rule L8).
     pub(super) fn update_dead_share(&mut self, members: NodeSet, faulty_count: usize) {
+        // The node never hears itself.
+        self.has_many_dead_links =
+            self.own_row.senders[LinkClass::Dead as usize].intersection(&members).len() > faulty_count + 1;
         if self.rows.iter().all(Option::is_none) {
             self.dead_share = 0.0;
             return;
@@ -269,6 +288,16 @@ mod tests {
                 select_class((is_faulty(receiver) || is_faulty(sender)) && (receiver + sender) % period == 0)
             });
             assert!(!matrix.is_rugged(), "period {period}, {publisher_count} rows: {}", matrix.dead_share);
+        }
+    }
+
+    #[test]
+    fn node_without_rows_finds_the_terrain_rugged_by_its_own_dead_links() {
+        for (unheard_count, is_rugged) in [(49, false), (50, true)] {
+            let mut matrix = LinkMatrix::default();
+            matrix.record_own_links(&[], |sender| select_class(sender <= unheard_count).to_quality());
+            matrix.update_dead_share(NodeSet::full(NODE_COUNT.into()), FAULTY_COUNT);
+            assert_eq!(matrix.is_rugged(), is_rugged);
         }
     }
 
