@@ -125,7 +125,8 @@ fn aimed_babbler_hits_its_victim_within_its_airtime_share() {
     for (airtime_share, min_jammed_fraction) in [(0.005, 0.1), (0.1, 0.8)] {
         let babble = FaultKind::Babble { airtime_share, victims: vec![victim], period_us: None };
         let scenario = create_scenario(vec![create_fault(babble, &[babbler], FROM_S, UNTIL_S)]);
-        for seed in 1..=3 {
+        let mut judged_count = 0;
+        for seed in 1..=6 {
             let (record, sample_indexes) = play_with_plan_samples(&scenario, seed, babbler, victim);
             let (noise_frames, mut victim_frames) = (list_frames(&record, &[babbler]), list_frames(&record, &[victim]));
             assert!(noise_frames.iter().all(|frame| frame.payload_bytes == 16));
@@ -139,11 +140,14 @@ fn aimed_babbler_hits_its_victim_within_its_airtime_share() {
             victim_frames.retain(|frame| !(max_bid_bytes - 4..=max_bid_bytes).contains(&frame.payload_bytes));
             let (frame_count, jammed_fraction) =
                 (victim_frames.len(), compute_overlap_fraction(&victim_frames, &noise_frames));
+            // A victim that leads for most of the run has too few sampled frames.
+            judged_count += usize::from(frame_count >= 50);
             assert!(
-                frame_count >= 50 && jammed_fraction >= min_jammed_fraction,
+                frame_count < 50 || jammed_fraction >= min_jammed_fraction,
                 "share {airtime_share} jammed {jammed_fraction} of {frame_count} frames with seed {seed}"
             );
         }
+        assert!(judged_count >= 3, "share {airtime_share}: only {judged_count} seeds have 50 frames of the victim");
     }
 }
 

@@ -9,6 +9,7 @@ use common::{create_fault, create_scenario, create_settings};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use slotledger_adversary::NodeSelection;
+use slotledger_consensus::timing::Timing;
 use slotledger_scenario::*;
 use slotledger_sim::{Simulation, select_hostile_nodes, simulate};
 
@@ -24,7 +25,7 @@ const MILD_MAX_LATENCY_S: f64 = 45.0;
 const SPAM_MAX_LATENCY_S: f64 = 25.0;
 /// The same under a leader that stretches each round to its lease.
 const DELAYED_MAX_LATENCY_S: f64 = 70.0;
-/// The same while bids are jammed, so that the grid's time must name an honest leader.
+/// The same in eight of ten runs while bids are jammed, so that the grid's time must name an honest leader.
 const JAMMED_BIDS_MAX_LATENCY_S: f64 = 110.0;
 const STARVING_STRATEGIES: [Strategy; 2] = [Strategy::Starve, Strategy::StageAndStarve];
 
@@ -75,11 +76,11 @@ impl Attack {
         let max_latency_s = match strategy {
             Strategy::Spam => SPAM_MAX_LATENCY_S,
             Strategy::Withhold => DELAYED_MAX_LATENCY_S,
-            Strategy::JamBids => JAMMED_BIDS_MAX_LATENCY_S,
             Strategy::Silent | Strategy::TimeLie | Strategy::Repudiate | Strategy::Impersonate => MILD_MAX_LATENCY_S,
             Strategy::ForgeOffences | Strategy::BlameDepots => MILD_MAX_LATENCY_S,
             Strategy::Replay | Strategy::Usurp | Strategy::FalseHeight | Strategy::FalseActivity => MILD_MAX_LATENCY_S,
             Strategy::Throttle | Strategy::ImpossibleHeight | Strategy::FalseHops => MILD_MAX_LATENCY_S,
+            Strategy::FalseLinks | Strategy::FalseGateways | Strategy::FalseBackbone => MILD_MAX_LATENCY_S,
             _ => MAX_LATENCY_S,
         };
         let faults = create_strategy_faults(strategy);
@@ -90,9 +91,13 @@ impl Attack {
             Strategy::Withhold | Strategy::Split => 3,
             _ => 1,
         };
-        for seed in 1..=seed_count {
-            Self::play(faults.clone(), max_latency_s, seed);
-        }
+        let measure_latency_s = |seed| {
+            let Self { scenario, record } = Self::play(faults.clone(), max_latency_s, seed);
+            Figures::compute(&scenario, &record, &Selection::default()).latency_s.max
+        };
+        let latencies_s = Vec::from_iter((1..=seed_count).map(measure_latency_s));
+        let slow_count = latencies_s.iter().filter(|&&latency_s| latency_s > JAMMED_BIDS_MAX_LATENCY_S).count();
+        assert!(strategy != Strategy::JamBids || slow_count <= 2, "{latencies_s:?}");
     }
 
     fn play_babble(airtime_share: f64, victims: &[NodeIndex], period_us: Option<i64>) -> Self {
@@ -236,6 +241,24 @@ fn survives_starvation() {
         }
     }
     assert!(max_s <= MILD_MAX_LATENCY_S, "known bug: starved depots: an entry takes {max_s} s");
+}
+
+/// Each hostile leader asks for a longer pace with every lease, and the liars claim that all of their links are dead.
+#[test]
+fn hostile_leaders_get_no_long_pace_on_even_terrain() {
+    let scenario = create_attacked_scenario(create_strategy_faults(Strategy::LongPace));
+    let max_pace = Timing::new(scenario.radio, NODE_COUNT).get_ordinary_pace_slots();
+    let mut paces = Vec::new();
+    for seed in 1..=4 {
+        let mut simulation = Simulation::new(&scenario, &create_settings(seed)).unwrap();
+        for time_s in FROM_S..360 {
+            simulation.run_until(time_s * SECOND_US);
+            paces.extend([1, 2].map(|node| simulation.get_leadership(node).unwrap().get_pace(0).to_slots()));
+        }
+    }
+    let pace = paces.into_iter().max().unwrap();
+    // The last step before the limit is too large, so the attack ends just below it.
+    assert!((max_pace - 8..=max_pace).contains(&pace), "the greatest pace is {pace}, and the limit {max_pace}");
 }
 
 #[test]

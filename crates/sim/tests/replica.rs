@@ -165,14 +165,15 @@ fn entry_that_a_wrong_clock_holds_commits_after_the_timeout() {
 }
 
 #[test]
-fn restart_at_a_wrong_clock_delays_no_new_entry_and_its_pending_count_by_under_a_minute() {
+fn wrong_clock_makes_a_count_ask_for_the_date_and_delays_no_receipt_after_a_restart() {
     let scenario = Scenario { workload: Vec::new(), duration_us: 600 * SECOND_US, ..create_scenario(Vec::new()) };
     let mut simulation = start_simulation(&scenario);
     (0..3).for_each(|node| simulation.set_clock_error(node, 3));
     simulation.run_until(400 * SECOND_US);
     let ledger = simulation.get_ledger(0).unwrap().clone();
     let create_entry = |kind| encode_entry(&ledger, kind, 7);
-    simulation.submit_entry(0, "count".into(), create_entry(EntryKind::Count)).unwrap();
+    let result = simulation.submit_entry(0, "count".into(), create_entry(EntryKind::Count));
+    assert!(matches!(result, Err(Refusal::Date(_))), "{result:?}");
     simulation.run_until(400 * SECOND_US + 20_000);
     simulation.restart_node(0);
     let acceptance_s = (401..460).find(|time_s| {
@@ -180,7 +181,7 @@ fn restart_at_a_wrong_clock_delays_no_new_entry_and_its_pending_count_by_under_a
         simulation.submit_entry(0, "receipt".into(), create_entry(EntryKind::Receive)).is_ok()
     });
     simulation.run_until((acceptance_s.unwrap() + 5) * SECOND_US);
-    assert_eq!(simulation.get_ledger(0).unwrap().get_stock(0, 0), 14);
+    assert_eq!(simulation.get_ledger(0).unwrap().get_stock(0, 0), ledger.get_stock(0, 0) + 7);
 }
 
 #[test]
