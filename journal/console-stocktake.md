@@ -13,7 +13,7 @@ time the console had not asked for a fact that only the user knew.
 | Count 20,200 on paper; supply 150; type the count | 20,050 | 20,200 | When the count was taken |
 | A truck brings a new lot | Once | Twice | The lot had no row to count |
 
-`tests/console/counts.test.js` has each history, and `month.test.js` an ordinary month. The options below were compared by
+`tests/console/counts.test.js` has each history, and `month.test.js` an ordinary month. The month first met a needless question about a repeated supply, because its days passed in seconds of the node's running time; the test now turns the node off overnight. The options below were compared by
 reasoning about these histories, not by measurement.
 
 ## Decisions

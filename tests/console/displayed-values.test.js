@@ -53,6 +53,7 @@ describe("displayed values", { concurrency: 3 }, () => {
     const dialog = await fillDialog(receiverPage, {
       "Kept of 20 dose amoxicillin (lot X1)": "0",
       "Kept of 70 dose amoxicillin (lot X1)": "70",
+      "Any remainder": "transit",
     });
     await clickButton(dialog, "Submit");
     await waitForText(dialog.getByRole("alert"), refusal);

@@ -111,10 +111,11 @@ export function formatIdentifier(identifier) {
 
 /**
  * @param {string} message
- * @returns {string} `message` with a capital letter and a full stop.
+ * @returns {string} `message` with a capital letter, a full stop and readable dates.
  */
 export function formatSentence(message) {
   return localizeQuantities(message)
+    .replace(/(?<=\b(?:on|not|date|to|from) )\d{4}-\d\d-\d\d(?=[ ,;.]|$)/g, formatDate)
     .replace(/^[a-z]/, (letter) => letter.toUpperCase())
     .replace(/(?<=[^.?])$/, ".");
 }
