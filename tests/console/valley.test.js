@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import { DAY_MS } from "../../crates/node/console/format.js";
-import { clickButton, locateRow, patchReplies, waitForText } from "./browser.js";
+import { clickButton, locateRow, patchReplies, signIn, waitForText } from "./browser.js";
 import { waitUntil } from "./cluster.js";
 import { startFixture } from "./fixture.js";
 import { DEPOT_COUNT, mockLargeValley } from "./overview.js";
@@ -16,7 +16,7 @@ function getFutureDate(dayCount) {
   return new Date(Date.now() + dayCount * DAY_MS).toISOString().slice(0, 10);
 }
 
-const { cluster, devices, describeOnDevices } = await startFixture();
+const { cluster, browser, devices, describeOnDevices } = await startFixture();
 await Promise.all([
   // Depot 1 loses its diesel, so it has no rate of issue.
   cluster.getNode(1).commitEntry({ kind: "write_off", item: "diesel", quantity: 20_000, reason_code: "stolen" }),
@@ -92,8 +92,9 @@ it("displays the node's alarm about another device's date", async (test) => {
 });
 
 // A node believes the earliest of its users' recent dates, so only one user's clock is advanced in this file.
-it("advances the ledger's date to that of the devices at two depots", async (test) => {
+it("advances the ledger's date to that of the devices at a quorum of the depots", async (test) => {
   for (const { openAs } of devices)
     await (await openAs(test, "clerk", "Counter")).clock.setFixedTime(Date.now() + 12 * DAY_MS);
+  await (await signIn(test, browser, cluster.getNode(2))).clock.setFixedTime(Date.now() + 12 * DAY_MS);
   await waitUntil(async () => assert.equal((await cluster.getNode(3).sendRequest("status")).date, getFutureDate(12)));
 });
