@@ -183,6 +183,9 @@ fn every_procedure_of_the_manual_runs() {
     assert_eq!([&entries["entries"][0]["entry"]["kind"], &entries["entries"][1]["id"]], ["late_issue", "till-2/0041"]);
     let waybill = client.read::<Value>("/v1/waybills", &[]).unwrap()["waybills"][0].take();
     assert_eq!([&waybill["receiver_name"], &waybill["reference"]], ["Lakeside", "TRK-12"]);
+    deployment.run_block(&[hilltop], "stocktake open");
+    let sheet = fs::read_to_string(deployment.get_path("hilltop/stocktake.csv")).unwrap();
+    assert!(sheet.contains("count,amoxicillin,AX-7,2099-07-31,,"), "{sheet}");
 
     deployment.commit_operation("set-ration");
     let household: Value = client.read("/v1/households/SV-0412-00731", &[]).unwrap();

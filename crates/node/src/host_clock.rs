@@ -39,7 +39,7 @@ impl WallClock {
         let has_clock_chip = config.has_clock_chip.unwrap_or_else(|| Path::new(CLOCK_CHIP_PATH).exists());
         let record_path = config.secret_key_file.with_extension("clock");
         let is_confirmed = match fs::read(&record_path) {
-            Ok(boot_id) => fs::read(BOOT_ID_PATH).map(|present_id| boot_id == present_id),
+            Ok(boot_id) => Ok(read_boot_id() == Some(boot_id)),
             Err(error) if error.kind() == io::ErrorKind::NotFound => write_record(&record_path).map(|()| true),
             Err(error) => Err(error),
         };
@@ -65,10 +65,15 @@ impl WallClock {
     }
 }
 
+/// Without `/proc` the boot is unknown, so no record matches it.
+fn read_boot_id() -> Option<Vec<u8>> {
+    fs::read(BOOT_ID_PATH).ok()
+}
+
 /// A torn record matches no boot. A missing one would look like a new installation, so the directory is synced too.
 fn write_record(path: &Path) -> io::Result<()> {
     let mut file = fs::File::create(path)?;
-    file.write_all(&fs::read(BOOT_ID_PATH)?)?;
+    file.write_all(&read_boot_id().unwrap_or_default())?;
     file.sync_all()?;
     fs::File::open(path.with_file_name("."))?.sync_all()
 }
