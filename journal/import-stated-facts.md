@@ -1,0 +1,51 @@
+# The importer asks, and no longer guesses
+
+## Problem
+
+Release 0.3.0 decided by word lists whether a column or a remark mattered, took dates from titles and footers, and ordered rows against
+counts by their quantities. Thirteen known issues and six reports were left, and each repair had added a list or a threshold.
+
+## Decision
+
+The importer reads, maps, plans and submits, in that direction. Where only the user knows a fact it returns a question, and the node
+predicts all rows before the first is submitted. Lines are compared, and not entries, because a scan, a tally row and each earlier release
+group the same goods differently.
+
+| First design | What refuted it | Now |
+|---|---|---|
+| After a lost disk, list the entries "of the file's items" | The removed row may be the only one of its item | All entries without a source, nearest first |
+| Only a row without an id is compared with the console's entries | A delivery note with an id may also have been typed | Any row, unless both sides have row ids |
+| A changed file is a log or the next sheet | A corrected sheet is neither, and the answer was remembered | A third answer, `correction`, which is not remembered |
+| One answer for all matching rows | With mixed truths or a wrong pair, no answer was true | `--new-lines`, `--booked-as`, `--counted-lines`, `--counted-entries` |
+| An undated row is not compared with scans of an earlier ration period | 5 of 4,000 short histories booked an issue twice | It is compared with all |
+| Equal rows take their entries oldest first | A correction that made two rows equal took the other's side of a count | Other cells, such as a row number, break the tie |
+| A correction needs no question of its own | An undated replacement was applied behind a count that had rightly stated that everything was booked | It asks |
+| A host's notes are enough after a lost disk | They lack what other hosts have imported since | The host copies its links to the node, and doubts rows whose other cells differ |
+| `--dry-run` fails on an unknown column | It cannot know the node's remembered answer, and books nothing | It prints the question |
+
+## Evidence
+
+`random_edits.rs` plays 60 actions on a real ledger: rows are appended, mistyped, corrected, removed, reordered and renamed, beside console
+entries and counts, on two hosts and with lost disks. Its first run failed 229 of 1,000 histories. About half were an unhandled question of
+the node, and some were the model's own bookkeeping of equal rows. Now 5,000 pass. The model's user avoids the three limits in the manual.
+
+The first day of 40 histories was replayed against the executable of 0.3.0. In 11 its stock differed without a message, 10 of them after a
+count. In 17 the true answer needed an option that it lacks, 6 were refused under the nearest option, and 6 agreed.
+
+## Cost
+
+The machine was shared, at a load of about 50. The new executable was an optimized development build. Times are in seconds, on four nodes.
+
+| Import | 0.3.0 | Now |
+|---|---|---|
+| Dry run, 20,000 rows of CSV | 0.19, 0.16, 0.18 | 0.29, 0.28, 0.21 |
+| Dry run, 20,000 rows of .xlsx | 0.43, 0.36, 0.38 | 0.46, 0.42, 0.36 |
+| 20 rows | 1.75, 1.71, 1.66 | 1.31, 0.94, 1.27 |
+| `--plan` with the prediction, 20,000 rows of CSV and .xlsx | | 5.3, 6.2 |
+| 20,000 undated issues from CSV, one run | 73 | 201 |
+| The same file again | 10.1 | 11.6 |
+
+The large import is 2.7 times slower, and the cause is not measured. An imported issue is no longer live, so it carries its time on air, and
+its admission previews the node's queue.
+
+The source shrank from 8,266 to 7,467 lines, and missed its goal of 6,500. Parsing of cells, headers, workbooks and totals is more than half.
