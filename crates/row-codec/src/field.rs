@@ -11,9 +11,9 @@ pub enum Field {
     ContinuesVisit,
     EndsBatch,
     Shape,
-    RepeatsSubmitter,
-    SubmitterLength,
-    SubmitterByte,
+    RepeatsPrefix,
+    PrefixLength,
+    PrefixByte,
     LineCount,
     Item,
     RepeatsQuantity,
@@ -71,15 +71,15 @@ impl Field {
         match self {
             Self::ContinuesVisit
             | Self::EndsBatch
-            | Self::RepeatsSubmitter
+            | Self::RepeatsPrefix
             | Self::RepeatsQuantity
             | Self::RepeatsLot
             | Self::HasDetail => coder.code_low_bits(1, value),
-            Self::Shape | Self::SubmitterLength | Self::Reason => coder.code_golomb(0, value),
+            Self::Shape | Self::PrefixLength | Self::Reason => coder.code_golomb(0, value),
             Self::LineCount | Self::Item | Self::LotLength | Self::RawLength => coder.code_golomb(2, value),
             Self::BitCount => coder.code_uniform(u64::BITS.into(), value),
             Self::LotByte => coder.code_low_bits(7, value),
-            Self::SubmitterByte => coder.code_low_bits(8, value),
+            Self::PrefixByte => coder.code_low_bits(8, value),
             Self::IssuedQuantity | Self::OtherQuantity => {
                 let zero_count =
                     (1..=MAX_DECIMAL_EXPONENT).filter(|&count| value.is_multiple_of(10_u64.pow(count))).count();

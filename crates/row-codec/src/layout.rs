@@ -1,6 +1,6 @@
 //! The order of a batch's fields and the context of each. One function per part serves encoding, decoding and counting.
 //!
-//! A *visit* is a run of issues with the same shape, beneficiary and submitter, which only its first row states.
+//! A *visit* is a run of issues with the same shape, beneficiary and prefix, which only its first row states.
 
 use std::mem;
 
@@ -99,7 +99,7 @@ impl BatchState {
             Transition::End => return None,
             Transition::NewVisit => self.code_visit_fields(coder, &mut row),
             Transition::SameVisit => {
-                (row.party, row.submitter) = (self.previous_row.party, mem::take(&mut self.previous_row.submitter));
+                (row.party, row.prefix) = (self.previous_row.party, mem::take(&mut self.previous_row.prefix));
             }
         }
         row.kind = self.previous_shape.kind;
@@ -121,7 +121,7 @@ impl BatchState {
     fn get_transition(&self, row: &Row) -> Transition {
         let is_same_visit = self.position.visit_row_count > 0
             && (Shape::from_row(row), row.party) == (self.previous_shape, self.previous_row.party)
-            && is_same_text(&row.submitter, &self.previous_row.submitter);
+            && is_same_text(&row.prefix, &self.previous_row.prefix);
         if is_same_visit { Transition::SameVisit } else { Transition::NewVisit }
     }
 
@@ -131,11 +131,11 @@ impl BatchState {
         let shape = Shape::from_code(coder.code_value(Field::Shape, context, Shape::from_row(row).to_code().into()));
         (self.previous_shape, self.visit_items, self.position.visit_row_count) = (shape, None, 0);
 
-        let is_repeated = is_same_text(&row.submitter, &self.previous_row.submitter);
-        if coder.code_flag(Field::RepeatsSubmitter, is_first.into(), is_repeated) {
-            row.submitter = mem::take(&mut self.previous_row.submitter);
+        let is_repeated = is_same_text(&row.prefix, &self.previous_row.prefix);
+        if coder.code_flag(Field::RepeatsPrefix, is_first.into(), is_repeated) {
+            row.prefix = mem::take(&mut self.previous_row.prefix);
         } else {
-            code_text(coder, Field::SubmitterLength, Field::SubmitterByte, &mut row.submitter);
+            code_text(coder, Field::PrefixLength, Field::PrefixByte, &mut row.prefix);
         }
         let party_field = match shape.kind {
             Kind::CardIssue => NumberField::Card,

@@ -8,7 +8,7 @@ pub enum Kind {
     #[default]
     CardIssue,
     RegisterIssue,
-    /// Any entry of another kind or with stated facts, as bytes.
+    /// Any entry of another kind, as bytes.
     Raw,
     RecipientIssue,
     Transfer,
@@ -36,8 +36,8 @@ pub struct RowLine {
 #[derive(Clone, Debug, Default)]
 pub struct Row {
     pub kind: Kind,
-    /// The entry's prefix that names its submitter.
-    pub submitter: Vec<u8>,
+    /// The bytes that name the submitter and state the facts. The rows of one sheet mostly share them.
+    pub prefix: Vec<u8>,
     /// The card, register index, recipient or other depot.
     pub party: u64,
     pub lines: Vec<RowLine>,
@@ -51,10 +51,10 @@ pub struct Row {
 
 impl Row {
     pub fn from_entry(entry: &EncodedEntry) -> Self {
-        let (submitter, body) = entry.split_submitter();
+        let (prefix, body) = entry.split_prefixes();
         let create_row = |kind, party: u64, lines: &[Line], reason: Option<ReasonCode>| Self {
             kind,
-            submitter: submitter.to_vec(),
+            prefix: prefix.to_vec(),
             party,
             lines: lines.iter().map(RowLine::from_line).collect(),
             reason: reason.map_or(0, |reason| reason as u64 + 1),
@@ -62,7 +62,6 @@ impl Row {
         };
         let create_raw_row = || Self { raw_bytes: body.to_vec(), ..create_row(Kind::Raw, 0, &[], None) };
         match entry.decode() {
-            _ if entry.has_facts() => create_raw_row(),
             Entry::Issue { beneficiary, lines } => match beneficiary {
                 Beneficiary::Household(card @ REGISTER_INDEX_BASE..) => {
                     create_row(Kind::RegisterIssue, card - REGISTER_INDEX_BASE, &lines, None)
@@ -89,10 +88,10 @@ impl Row {
             Kind::Raw => EncodedEntry::from_bytes(&self.raw_bytes).ok()?,
             _ => self.build_modelled_entry()?.encode().ok()?,
         };
-        if self.submitter.is_empty() {
+        if self.prefix.is_empty() {
             return Some(body);
         }
-        EncodedEntry::from_bytes(&[&self.submitter, body.as_bytes()].concat()).ok()
+        EncodedEntry::from_bytes(&[&self.prefix, body.as_bytes()].concat()).ok()
     }
 
     fn build_modelled_entry(&self) -> Option<Entry> {

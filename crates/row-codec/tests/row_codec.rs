@@ -117,6 +117,19 @@ fn counter_rows_meet_their_size_targets() {
 }
 
 #[test]
+fn a_date_that_all_rows_state_costs_under_a_byte_per_row() {
+    // The facts "occurred on day 20,000".
+    const DATE_PREFIX: [u8; 3] = [0xf6, 0x9c, 0x40];
+    let add_date = |entry: &EncodedEntry| EncodedEntry::from_bytes(&[&DATE_PREFIX, entry.as_bytes()].concat()).unwrap();
+    let undated_batches = [1, 2].map(|seed| generate_counter_batches(seed, 0, 1_000_000_000));
+    let dated_batches = (undated_batches.each_ref())
+        .map(|batches| Vec::from_iter(batches.iter().map(|batch| batch.iter().map(add_date).collect())));
+    let [undated_bytes, dated_bytes] = [undated_batches, dated_batches]
+        .map(|[training, batches]| measure_row_bytes(&train_model(&training), &batches));
+    assert!(dated_bytes < undated_bytes + 1.0, "{dated_bytes} bytes against {undated_bytes}");
+}
+
+#[test]
 fn a_basket_with_a_submitter_takes_under_five_bytes() {
     let [training, batches] = [1, 2].map(|seed| {
         generate_visits(seed, |rng, lines| {
