@@ -34,8 +34,11 @@ Each submission stores its household, the device's time, and the node's running 
 | Running time, and one question per start | Asks | One question per device and morning |
 | Running time; time off counts if the ledger's date and the devices' clocks both show it | Asks, unless the devices jump too | No question |
 
-The last was chosen. A clerk who must press "Issue again" at each scan stops reading the card. What remains is a restart in which
-every clock jumps, which nothing but a person can tell from a night. Without a restart the node trusts only its own counter, so a
+The last was chosen first. A clerk who must press "Issue again" at each scan stops reading the card. It missed a restart in which
+every clock jumps, which nothing but a person can tell from a night. The clocks therefore now only prompt the question `downtime`, and
+only when its answer changes the result. The node keeps the answer for its boot, so a depot is asked once, not each device. The question
+names the last start, not the earlier entry: a true "yes" about yesterday's entry would otherwise cover a later restart of a minute. The
+price is that after such a short restart, issues of yesterday's last running hours show as "Issued earlier" again. Without a restart the node trusts only its own counter, so a
 clock that stood still gives a question.
 
 The time is taken at the commit, not at the acceptance. The first draft took it at the acceptance, and then needed a field for a scan
@@ -58,6 +61,16 @@ connection is now questioned when it reaches the node, not when it is typed.
 
 The sheet told clerks to circle a row whose card was also scanned, and supervisors skipped those rows. If the scan was later refused, the
 handover was never booked. Now every row is entered. A row that matches a pending scan waits in the queue, and is sent if that scan is refused.
+
+## What a test in a browser found afterwards
+
+| Steps | Result | Fix |
+|---|---|---|
+| A scan waits on an offline phone, its goods are given on paper, rice is counted, and the phone reconnects | The scan was a live issue after the count: 5 kg too little | A scan that is marked as given on paper is no longer sent. Its row books it, with a date and a lot. Sending it unless a count or a midnight lay between would have protected the allowance sooner, but needs a second copy of the count rules in the browser. |
+| A sheet's goods left after a count. Half of its rows are booked, and the item is counted again. | The remembered `is_counted: false` answered for the new count: 990 L for 993 | The question lists its counts, and the console answers and remembers by count |
+| A receipt waits 25 s on a phone whose date is a day behind, after that day's count | It was dated yesterday and reclassified: 5,000 L for 5,300 | It is backdated only by the midnights that the device's clock passed during the wait. A wrong clock that passes its own midnight then still misdates it. |
+| A row is booked on its own date, the date changes, and the card is scanned | No comparison | Such a row is recent by running time too |
+| A basket of rice and oil is scanned after an issue of rice | "Issued earlier", silent about the oil; "Issue again" doubled the rice | The card names and offers the rest |
 
 ## Marking a late issue over the allowance
 

@@ -41,6 +41,14 @@ async function stateDate(date) {
   await waitUntil(async () => assert.equal(await getLedgerDate(), date));
 }
 
+/** The node forgets the stated date, so that is stated again. */
+async function restartNode() {
+  await node.kill();
+  node.start();
+  await node.waitUntilReady();
+  await stateDate(await getLedgerDate());
+}
+
 it("books a row under the valley's date, which is ahead of UTC, and does not repeat it by a waiting scan", async (test) => {
   const utcDate = await getLedgerDate();
   const [valleyDate, eveningUnixMs] = [addDays(utcDate, 1), Date.parse(`${utcDate}T23:00Z`)];
@@ -60,12 +68,17 @@ it("books a row under the valley's date, which is ahead of UTC, and does not rep
   assert.equal(await node.getUsedQuantity(card, "rice"), 5);
 });
 
-it("recognizes a scan after a restart and a jump of the date, and asks nothing after days in which the node was off", async (test) => {
+it("recognizes a scan after a restart and a jump of the date, and asks once how long the node was off", async (test) => {
   const [gate, scoop] = [await openCounter(test), await openCounter(test)];
   const [card, stoppedClockCard, returningCard] = [createCard(), createCard(), createCard()];
-  for (const barcode of [card, stoppedClockCard, returningCard]) await scanCard(gate, barcode);
+  const [jumpCard, nextCard, reversedCard] = [createCard(), createCard(), createCard()];
+  for (const barcode of [reversedCard, card, stoppedClockCard, jumpCard, nextCard, returningCard])
+    await scanCard(gate, barcode);
   const [, sequence] =
     /Entry (\d+)/.exec(await (await assertVerdict(gate, `Card ${returningCard}`, "Hand over")).innerText()) ?? [];
+  const [reversedEntry] = (await node.sendRequest(`entries?card=${reversedCard}`)).entries;
+  await node.commitEntry({ kind: "reverse", target_sequence: reversedEntry.sequence });
+  await waitForText(locateCard(gate, `Card ${reversedCard}`), /do not hand over/i);
   await stateDate(addDays(await getLedgerDate(), 10));
   await advanceDeviceClock(gate, 10 * DAY_MS);
 
@@ -76,14 +89,26 @@ it("recognizes a scan after a restart and a jump of the date, and asks nothing a
   await clickButton(verdict, "Issue again");
   await waitUntil(async () => assert.equal(await node.getUsedQuantity(stoppedClockCard, "rice"), 10));
 
-  await node.kill();
-  node.start();
-  await node.waitUntilReady();
-  await stateDate(await getLedgerDate());
+  await scanCard(gate, reversedCard);
+  await waitForText(locateCard(gate, `Card ${reversedCard}`), /^✓ hand over/i);
+
+  await restartNode();
   await scanCard(scoop, card);
   await assertVerdict(scoop, `Card ${card}`, "Issued earlier");
   assert.equal(await node.getUsedQuantity(card, "rice"), 5);
-  await scanCard(gate, returningCard);
+
+  // The ledger's date and this device's clock have both jumped.
+  await scanCard(gate, jumpCard);
+  const jumpVerdict = locateCard(gate, `Card ${jumpCard}`);
+  await waitForText(jumpVerdict, /not sent.*Was it off for 8 hours/i);
+  await clickButton(jumpVerdict, "No, or I do not know");
+  await waitForText(jumpVerdict, /issued earlier.*has issued this already/i);
+  assert.equal(await node.getUsedQuantity(jumpCard, "rice"), 5);
+
+  await restartNode();
+  for (const barcode of [nextCard, returningCard]) await scanCard(gate, barcode);
+  await waitForText(locateCard(gate, `Card ${returningCard}`), /not sent/i);
+  await clickButton(locateCard(gate, `Card ${nextCard}`), "Yes, overnight or longer");
   const expectedText = new RegExp(`^✓ hand over.*Entry \\d+\\. An earlier issue, entry ${sequence},`, "i");
   await waitForText(locateCard(gate, `Card ${returningCard}`), expectedText);
 });

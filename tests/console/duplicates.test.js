@@ -57,6 +57,18 @@ describe("duplicates", { concurrency: 2 }, () => {
       await waitForText(verdict, /do not hand over.*Reversed/i);
     });
 
+    it("names and offers the items of a basket that the earlier issue lacks", async (test) => {
+      const [page, card] = [await openCounter(test), createCard()];
+      await node.commitEntry({ kind: "issue", item: "rice", quantity: 5, household: card });
+      await setBasket(page, { oil: "1" });
+      await scanCard(page, card);
+      const verdict = await assertVerdict(page, `Card ${card}`, "Issued earlier");
+      await waitForText(verdict, /It lacks 1 L oil\./);
+      await clickButton(verdict, "Issue only what it lacks");
+      await waitForText(verdict, /^✓ hand over/i);
+      assert.deepEqual([await node.getUsedQuantity(card, "rice"), await node.getUsedQuantity(card, "oil")], [5, 1000]);
+    });
+
     it("issues other items to a card on another device without a question", async (test) => {
       const [page, card] = [await openCounter(test), createCard()];
       await node.commitEntry({ kind: "issue", item: "oil", quantity: 500, household: card });

@@ -150,6 +150,10 @@ it("never issues twice when the node loses its disk between two tries", async (t
 
   await waitForText(locateCard(page, "Card 31"), /ISSUED EARLIER.*Entry \d+ by amina/);
   assert.equal(await node.getUsedQuantity(31, "rice"), 5);
+
+  // The issue is this scan's own, so dropping the scan would not correct it.
+  await clickButton(locateCard(page, "Card 31"), "Wrong card");
+  await waitForText(page.getByRole("dialog"), /^Flag a wrong card/);
 });
 
 it("notices the reversal of an entry that the node lost with its disk, and issues an equal new entry", async (test) => {

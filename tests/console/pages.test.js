@@ -184,6 +184,8 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
       await assertVerdict(page, `Flag on card ${card}`, "Recorded");
     }
     await assertOnScreen(page.getByLabel("Card number"));
+    await clickButton(page, "Clear all that are recorded");
+    await page.locator(".card").first().waitFor({ state: "detached" });
   });
 
   it("lets a clerk flag a card, and a supervisor dismiss the flag", async (test) => {

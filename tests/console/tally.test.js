@@ -5,6 +5,7 @@ import { describe, it } from "node:test";
 import {
   answerQuestion,
   assertVerdict,
+  blockRequests,
   clickButton,
   fillDialog,
   locateCard,
@@ -37,7 +38,10 @@ describe("a tally sheet", { concurrency: 3 }, () => {
   it("prints on one page, with a column for each item of the basket and no broken heading", async (test) => {
     const page = await desktop.openAs(test, "clerk", "Counter");
     const sevenItems = { beans: "1", kerosene: "1", diesel: "1", paracetamol: "10", amoxicillin: "10" };
-    for (const basket of [{ rice: "10", oil: "1" }, sevenItems]) {
+    for (const [basket, rowCount] of /** @type {const} */ ([
+      [{ rice: "10", oil: "1" }, 20],
+      [sevenItems, 12],
+    ])) {
       await page.emulateMedia({ media: "screen" });
       await openPage(page, "Counter");
       await setBasket(page, basket);
@@ -48,6 +52,7 @@ describe("a tally sheet", { concurrency: 3 }, () => {
         page.locator("body"),
         /^Tally sheet: Depot \d Date .* Card number Household size rice \(kg\) 10 kg per household .*Signature 1 .* Booked by Booked on$/,
       );
+      assert.equal(await page.locator(".sheet tbody tr").count(), rowCount);
       const brokenWords = await page.locator(".sheet th").evaluateAll((headers) =>
         headers.flatMap(({ firstChild: text }) => {
           const range = new Range();
@@ -137,6 +142,36 @@ describe("a tally sheet", { concurrency: 3 }, () => {
   });
 });
 
+it("asks again about a count that is made while a sheet is booked", async (test) => {
+  const [page, count] = [await openAs(test, "supervisor", "Tally"), { kind: "count", has_unbooked_documents: true }];
+  for (const [quantity, answer] of /** @type {const} */ ([
+    [1000, /^No/],
+    [992, /^Yes/],
+  ])) {
+    await node.commitEntry({ ...count, item: "kerosene", quantity });
+    const card = createCard();
+    await submitRow(page, card, { ...(quantity === 1000 && { "Date on the sheet": today }), kerosene: "4" });
+    await answerQuestion(page, /already gone/, answer);
+    await assertVerdict(page, `Late issue to card ${card}`, "Recorded");
+  }
+  assert.equal(await getStock("kerosene"), 992);
+});
+
+it("does not send a scan whose goods were given on paper, because a count may have followed them", async (test) => {
+  const [page, card, stock] = [await openAs(test, "supervisor", "Counter"), createCard(), await getStock("oil")];
+  await setBasket(page, { oil: "1" });
+  const unblock = await blockRequests(page, "**/v1/**");
+  await scanCard(page, card);
+  await clickButton(locateCard(page, `Card ${card}`), "Given on paper");
+  await node.commitEntry({ kind: "count", item: "oil", quantity: stock - 1000, has_unbooked_documents: true });
+  unblock();
+  await clickButton(await assertVerdict(page, `Card ${card}`, "Given, but not booked"), "Book it");
+  await clickButton(page.getByRole("dialog"), "Submit");
+  await answerQuestion(page, /already gone/, /^Yes/);
+  await assertVerdict(page, `Late issue to card ${card}`, "Recorded");
+  assert.equal(await getStock("oil"), stock - 1000);
+});
+
 it("books each handover of a stall once, whether its scan applies or is refused", async (test) => {
   const [page, tallyPage] = [await openAs(test, "supervisor", "Counter"), await openAs(test, "supervisor", "Tally")];
   // The ledger will refuse the scans of the last two.
@@ -152,13 +187,11 @@ it("books each handover of a stall once, whether its scan applies or is refused"
   for (const stoppedNode of stoppedNodes) await stoppedNode.kill();
   for (const card of cards) await scanCard(page, card);
   await waitForText(page.getByRole("alert"), /serve them on a tally sheet/);
+  for (const card of cards) await waitForText(locateCard(page, `Card ${card}`), /not confirmed it|to be refused/);
   for (const subject of [markedCard, refusedMarkedCard]) {
     await page.waitForTimeout(500);
     await clickButton(locateCard(page, String(subject)), "Given on paper");
   }
-  await waitUntil(async () =>
-    assert.equal((await node.sendRequest("entries?status=pending&item=rice")).entries.length, 4),
-  );
   for (const card of [Number(cards[1]), Number(cards[3])]) {
     const dialog = await submitRow(tallyPage, card, { "Date on the sheet": today, rice: "5" });
     await dialog.getByText(`Card ${card} of`).waitFor();

@@ -25,4 +25,18 @@ pub struct DistinctFrom {
     pub sequences: Vec<u64>,
     /// Whether the entries that the node lacks are included.
     pub includes_unlisted: bool,
+    /// The answer to the question `downtime`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(inline)]
+    pub downtime: Option<Downtime>,
+}
+
+/// A person's statement of how long the node was off before one start.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Downtime {
+    /// The node's running time at that start. The statement is ignored after another start.
+    pub start_ms: u64,
+    /// Whether the node was off for at least 8 hours.
+    pub is_overnight: bool,
 }

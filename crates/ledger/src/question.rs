@@ -13,6 +13,10 @@ pub struct Question {
     pub text: String,
     /// The possible answers.
     pub answers: Vec<Answer>,
+    /// The counts that `counted_goods` asks about, unless it also asks about something else. An answer that lists them in
+    /// `counted_sequences` or `uncounted_sequences` stays true after a further count, which `is_counted` may not.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub count_sequences: Vec<u64>,
 }
 
 /// One answer to a [`Question`].
@@ -28,7 +32,12 @@ pub struct Answer {
 impl Question {
     /// Returns the question with `code`, `text` and `answers`.
     pub fn new(code: &str, text: impl Into<String>, answers: impl IntoIterator<Item = Answer>) -> Self {
-        Self { code: code.into(), text: text.into(), answers: answers.into_iter().collect() }
+        Self {
+            code: code.into(),
+            text: text.into(),
+            answers: answers.into_iter().collect(),
+            count_sequences: Vec::new(),
+        }
     }
 }
 

@@ -53,6 +53,26 @@ export function isQuestion(error) {
 }
 
 /**
+ * An entry may wait on this device while another count is made, so its answers must name the counts that they are about.
+ * @param {Question} question
+ * @param {Partial<EntryRequest>} request
+ * @returns {Question}
+ */
+function bindAnswersToCounts(question, { counted_sequences: counted = [], uncounted_sequences: uncounted = [] }) {
+  const { count_sequences: counts } = question;
+  /** @param {boolean} isCounted */
+  const createLists = (isCounted) => ({
+    counted_sequences: counted.concat(isCounted ? (counts ?? []) : []),
+    uncounted_sequences: uncounted.concat(isCounted ? [] : (counts ?? [])),
+  });
+  const answers = question.answers.map(({ label, fields }) => ({
+    label,
+    fields: counts && "is_counted" in fields ? createLists(fields.is_counted) : fields,
+  }));
+  return { ...question, answers };
+}
+
+/**
  * @param {string} token
  * @param {string} path Relative to `/v1/`.
  * @param {object} [body]
@@ -77,6 +97,7 @@ async function sendRequest(token, path, body, method = "POST") {
     throw new ApiError(0, "The depot's computer does not answer. Check its power and this device's connection.");
   }
   if (!response.ok) {
+    reply.question &&= bindAnswersToCounts(reply.question, body ?? {});
     throw new ApiError(response.status, STATUS_MESSAGES[response.status] ?? reply.detail, response.headers, reply);
   }
   return { reply, headers: response.headers };

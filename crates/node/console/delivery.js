@@ -147,7 +147,7 @@ export class Delivery extends EventTarget {
   /** Flags the issues whose cards were reported as wrong while they were pending. */
   async #queueFlags() {
     for (const entry of this.#queue.entries.filter((other) => other.needsFlag && isFinal(other))) {
-      if (entry.isAdopted || entry.state !== "applied") {
+      if (entry.earlierIssues || entry.state !== "applied") {
         await this.#queue.updateEntry(entry.id, () => ({ needsFlag: false }));
         // The scan has issued nothing, unless its outcome is unknown.
         if (entry.state !== "unknown") await this.#queue.removeEntry(entry.id);
@@ -223,8 +223,9 @@ export class Delivery extends EventTarget {
       if (isFinal(prerequisite)) await this.#updateOpenEntry(id, { state: "refused", reason });
       return;
     }
-    if (isIssue(entry.request) && !entry.isAwaitingIssue && this.#queue.classifyVisit(entry) === "earlier")
-      return this.#abandonIssue(entry);
+    const isOutdated = !entry.isAwaitingIssue && this.#queue.classifyVisit(entry) === "earlier";
+    // The ledger takes a scan's goods to leave at its commit, which may follow a count or a midnight that they preceded.
+    if (isIssue(entry.request) && (isOutdated || entry.isGivenOnPaper)) return this.#abandonIssue(entry);
     if (firstTriedHeight === null && (await this.#needsCurrentRegister(entry))) return;
     // A question ends with its cause. A prediction records nothing, so the user can cancel the entry at any time.
     if (entry.question) {
@@ -234,7 +235,8 @@ export class Delivery extends EventTarget {
 
     const changes = firstTriedHeight === null ? await this.#prepareFirstTry(entry) : {};
     const oldEntry = await this.#queue.updateEntry(id, (stored) => {
-      if (isFinal(stored) || stored.question || !isEqualJson(stored.answers, entry.answers)) return null;
+      if (isFinal(stored) || stored.question || stored.isGivenOnPaper) return null;
+      if (!isEqualJson(stored.answers, entry.answers)) return null;
       if (stored.firstTriedHeight !== null) return { openTryCount: (stored.openTryCount ?? 1) + 1 };
       // If another tab's refusal has made this a first try, the next run prepares it.
       return firstTriedHeight === null ? { ...changes, openTryCount: 1 } : null;
@@ -266,12 +268,13 @@ export class Delivery extends EventTarget {
    * its id, but may have lost one with its disk.
    * @param {QueueEntry} entry
    */
-  async #abandonIssue({ id, firstTriedHeight, question }) {
-    const cause = question
-      ? "its question had no answer for hours after the scan."
-      : "the depot's computer could not be reached for hours after the scan.";
+  async #abandonIssue({ id, firstTriedHeight, question, isGivenOnPaper }) {
+    const delay = question ? "its question had no answer" : "the depot's computer could not be reached";
+    const cause = isGivenOnPaper
+      ? "the scan is not sent after a handover on paper."
+      : `${delay} for hours after the scan.`;
     const state = firstTriedHeight === null ? "refused" : "unknown";
-    const reason = state === "refused" ? `Nothing was issued: ${cause}` : cause;
+    const reason = state === "refused" ? `Nothing was ${isGivenOnPaper ? "recorded" : "issued"}: ${cause}` : cause;
     await this.#queue.updateEntry(id, (stored) =>
       isFinal(stored) || stored.firstTriedHeight !== firstTriedHeight ? null : { state, reason },
     );

@@ -8,6 +8,7 @@ import { formatSentence } from "./format.js";
  * @property {string} code
  * @property {string} text
  * @property {{label: string, fields: Record<string, any>}[]} answers An answer's `fields` are merged into the request.
+ * @property {number[]} [count_sequences] The counts that `is_counted` would answer for.
  */
 
 /**

@@ -222,9 +222,11 @@ export class Queue extends EventTarget {
     const cardEntries = entries.filter(
       ({ request, scanSuffix }) => isIssue(request) && request.household === scan.request.household && !scanSuffix,
     );
-    // The node does not count a reversed issue as a repetition, so its card stays until the clerk has seen it.
+    // The node does not count a reversed issue as a repetition, so the device's clock alone does not outdate one.
     const isOutdated = (/** @type {QueueEntry} */ entry) =>
-      entry.state !== "reversed" && isRemovable(entry) && this.classifyVisit(entry) === "earlier";
+      (entry.state !== "reversed" || (entry.ledgerDate ?? "") < this.#statusFeed.lastStatus.date) &&
+      isRemovable(entry) &&
+      this.classifyVisit(entry) === "earlier";
     const visitEntries = cardEntries.filter(
       (entry) => !isOutdated(entry) && (!isRefusal(entry) || entry.isGivenOnPaper),
     );

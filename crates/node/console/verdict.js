@@ -1,10 +1,10 @@
 /** @file What the user must do about a queue entry. */
 
-import { describeExcess } from "./entry-text.js";
-import { isIssue } from "./entry.js";
+import { describeExcess, describeLine } from "./entry-text.js";
+import { getLines, isIssue } from "./entry.js";
 import { formatDate, formatSentence, formatTime } from "./format.js";
 
-/** @import { Context, QueueEntry } from "./types.js" */
+/** @import { Catalog, Context, Line, QueueEntry } from "./types.js" */
 
 /**
  * @typedef {object} Verdict
@@ -45,15 +45,28 @@ function getRecordedVerdict({ catalog, revalidation }, entry) {
 }
 
 /**
- * @param {QueueEntry} entry A scan that has issued nothing.
+ * @param {QueueEntry} entry
+ * @returns {Line[]} The lines of a scan that has issued nothing whose items are not in the issue that it displays.
+ */
+export function listMissingLines({ request, submission, isAdopted }) {
+  if (!isAdopted || !submission) return [];
+  return getLines(request).filter(({ item }) => !getLines(submission.entry).some((line) => line.item === item));
+}
+
+/**
+ * @param {Catalog} catalog
+ * @param {QueueEntry} scan It has issued nothing.
  * @returns {string}
  */
-function describeEarlierIssues({ submission, earlierIssues }) {
+function describeEarlierIssues(catalog, scan) {
+  const { submission, earlierIssues } = scan;
+  const missingGoods = listMissingLines(scan).map((line) => describeLine(catalog, line));
   const { sequence, submitted_by: author, date, entry } = submission ?? {};
   const handoverDate = entry?.issued_on ?? date;
   const otherSequences = earlierIssues?.sequences?.filter((other) => other !== sequence) ?? [];
   return [
     `Entry ${sequence} by ${author} has issued this already${handoverDate ? `, on ${formatDate(handoverDate)}` : ""}.`,
+    ...(missingGoods.length > 0 ? [`It lacks ${missingGoods.join(", ")}.`] : []),
     ...otherSequences.map((other) => `See also entry ${other}.`),
     "Check that the goods were not collected.",
   ].join(" ");
@@ -64,7 +77,7 @@ function describeEarlierIssues({ submission, earlierIssues }) {
  * @param {QueueEntry} entry An applied issue that the node has just confirmed.
  * @returns {Verdict}
  */
-function getIssuedVerdict({ queue, revalidation }, entry) {
+function getIssuedVerdict({ catalog, queue, revalidation }, entry) {
   const { submission, createdUnixMs, rescanCount = 0 } = entry;
   const entryText = `Entry ${submission?.sequence}`;
   const cardStatus = revalidation.cardChecks.getStatus(entry);
@@ -78,7 +91,7 @@ function getIssuedVerdict({ queue, revalidation }, entry) {
     const advice = `If its goods have not left, a supervisor can reverse ${entryText.toLowerCase()}.`;
     return createVerdict("stop", "Do not hand over", `${cause}. ${advice}`);
   }
-  if (entry.isAdopted) return createVerdict("check", "Issued earlier", describeEarlierIssues(entry));
+  if (entry.isAdopted) return createVerdict("check", "Issued earlier", describeEarlierIssues(catalog, entry));
   if (entry.isGivenOnPaper)
     return createVerdict("check", "Already given", `${entryText} books what was given on paper. Give nothing more.`);
   if (queue.classifyVisit(entry) !== "current" || rescanCount > 1) {

@@ -54,6 +54,8 @@ pub struct Replica {
     pub(crate) item_history: ItemHistory,
     /// The depot's date, and its sources.
     pub calendar: Calendar,
+    /// The answer to the question `downtime` about this boot.
+    pub(crate) is_downtime_overnight: Option<bool>,
     announcer: RuleAnnouncer,
     lag_monitor: LagMonitor,
     logged_state: Option<State>,
@@ -68,6 +70,7 @@ impl Replica {
             queue: SubmissionQueue::default(),
             item_history: ItemHistory::new(genesis_catalog.clone()),
             calendar: Calendar::default(),
+            is_downtime_overnight: None,
             announcer: RuleAnnouncer::default(),
             lag_monitor: LagMonitor::default(),
             logged_state: None,

@@ -39,7 +39,11 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let (answers, doubts) = self.collect_answers(document)?;
         facts.receiver_end_sequence = self.check_receiver(document, self.has_open_goods(document))?;
         if !doubts.is_empty() {
-            return Err(self.request.create_question(self.get_wording(document), &doubts).into());
+            let mut question = self.request.create_question(self.get_wording(document), &doubts);
+            if question.code == "counted_goods" && doubts.iter().all(|doubt| doubt.id < FIRST_OTHER_ID) {
+                question.count_sequences = doubts.iter().map(|doubt| doubt.id).collect();
+            }
+            return Err(question.into());
         }
         let is_needed = |(undecided, &answer): (&UndecidedGoods, &bool)| answer || undecided.order == Order::Open;
         facts.answers = match answers[..] {

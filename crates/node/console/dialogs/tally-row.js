@@ -15,8 +15,11 @@ import { openEntryDialog } from "./entry-dialog.js";
  * @typedef {object} Sheet What the rows of one sheet share, so that the node's questions are answered once.
  * @property {string} date
  * @property {Map<string, string>} lots By item.
- * @property {Map<string, boolean>} isCounted By item: whether its last count was made after the handovers.
+ * @property {Map<number, boolean>} isCounted By a count's sequence: whether it was made after the handovers.
  */
+
+/** From this number on, an answer's lists name a line of one request instead of a count. */
+const FIRST_OTHER_ID = 2 ** 52;
 
 /**
  * @param {string} date
@@ -31,24 +34,31 @@ function createSheet(date) {
  * @param {EntryRequest} request A row, with the answers to its questions.
  */
 function recordAnswers(sheet, request) {
-  const { is_counted: isCounted, counted_sequences: counted, uncounted_sequences: uncounted } = request;
-  // A row whose items have different answers says nothing about one of them alone.
-  const isUniform = isCounted !== undefined && !(isCounted ? uncounted : counted)?.length;
-  for (const { item, lot } of getLines(request)) {
-    if (lot) sheet.lots.set(item, lot);
-    if (isUniform) sheet.isCounted.set(item, isCounted);
+  for (const { item, lot } of getLines(request)) if (lot) sheet.lots.set(item, lot);
+  for (const [sequences = [], isCounted] of /** @type {const} */ ([
+    [request.counted_sequences, true],
+    [request.uncounted_sequences, false],
+  ])) {
+    for (const sequence of sequences) if (sequence < FIRST_OTHER_ID) sheet.isCounted.set(sequence, isCounted);
   }
 }
 
 /**
- * @param {Context} context
+ * @param {Sheet} sheet
+ * @param {boolean} isCounted
+ * @returns {number[]} The counts with that answer.
+ */
+function listCounts(sheet, isCounted) {
+  return [...sheet.isCounted.keys()].filter((sequence) => sheet.isCounted.get(sequence) === isCounted);
+}
+
+/**
  * @param {Sheet} sheet
  * @returns {string}
  */
-function describeCountAnswers({ catalog }, sheet) {
-  const describeAnswer = (/** @type {[string, boolean]} */ [item, isCounted]) =>
-    `The ${getItemName(catalog, item)} of this sheet left ${isCounted ? "before" : "after"} its count.`;
-  return [...sheet.isCounted].map(describeAnswer).join(" ");
+function describeCountAnswers(sheet) {
+  const texts = [...sheet.isCounted].map(([count, isCounted]) => `${isCounted ? "before" : "after"} count ${count}`);
+  return `The goods of this sheet left ${texts.join(", and ")}.`;
 }
 
 /**
@@ -74,7 +84,7 @@ function openRowDialog(context, sheet, hint, scan, handleSuccess) {
   const sheetAnswers = createElement(
     "div",
     { className: "buttons", hidden: sheet.isCounted.size + sheet.lots.size === 0 },
-    sheet.isCounted.size > 0 && createHint(describeCountAnswers(context, sheet)),
+    sheet.isCounted.size > 0 && createHint(describeCountAnswers(sheet)),
     createButton("Start another sheet", forgetAnswers),
   );
   date.onchange = forgetAnswers;
@@ -95,9 +105,11 @@ function openRowDialog(context, sheet, hint, scan, handleSuccess) {
       ...line,
       lot: lotInputs.get(line.item)?.value.trim() || undefined,
     }));
-    const [isCounted, ...otherAnswers] = new Set(lines.map(({ item }) => sheet.isCounted.get(item)));
     request = { kind: "late_issue", household: normalizeCard(card.value), issued_on: date.value, lines };
-    if (otherAnswers.length === 0) request.is_counted = isCounted;
+    if (sheet.isCounted.size > 0) {
+      request.counted_sequences = listCounts(sheet, true);
+      request.uncounted_sequences = listCounts(sheet, false);
+    }
     return request;
   }
 

@@ -11,7 +11,7 @@ import { askQuestion } from "../question.js";
 import { createQueueView, listRemainingLines, runCardAction, sortForDisplay } from "../queue-view.js";
 import { acceptDisplayedIssues, isFinal, isRemovable } from "../queue.js";
 import { createScanForm } from "../scanner.js";
-import { getVerdict } from "../verdict.js";
+import { getVerdict, listMissingLines } from "../verdict.js";
 
 /** @import { Action } from "../queue-view.js" */
 /** @import { Card, Context, NewQueueEntry, QueueEntry } from "../types.js" */
@@ -47,9 +47,9 @@ function queueBasket(context, card, fields) {
 async function reportWrongCard(context, id) {
   const { queue } = context;
   const findEntry = () => queue.entries.find((entry) => entry.id === id);
-  const { request, isAdopted, isRescanned } = findEntry() ?? {};
-  if (isAdopted) return queue.removeEntry(id);
-  if (isRescanned) {
+  const { request, earlierIssues, isAdopted, isRescanned, rescanCount } = findEntry() ?? {};
+  if (earlierIssues) return queue.removeEntry(id);
+  if (isAdopted ? rescanCount : isRescanned) {
     const answer = await askQuestion({
       code: "wrong_scan",
       text: `Card ${request?.household} was entered more than once. Which time was it the wrong card?`,
@@ -146,6 +146,15 @@ export function createCounterPage(context) {
     /** @type {Action[]} */
     const actions = [];
     if (entry.needsFlag) return [];
+    const missingLines = verdict.signal === "check" ? listMissingLines(entry) : [];
+    if (missingLines.length > 0) {
+      // The request has no answer, so the node compares it with the household's other issues.
+      const fields = { replacedId, basketText: entry.basketText };
+      actions.push([
+        "Issue only what it lacks",
+        () => queue.addEntry(createIssueRequest(request, missingLines), fields),
+      ]);
+    }
     const isOffered = listRemainingLines(entry).length > 0 && !isNewBasket;
     if (
       entry.isRescanned &&

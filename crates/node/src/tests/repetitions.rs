@@ -1,7 +1,7 @@
 //! With `repetition_check`, the node asks before it records an event a second time.
 
 use serde_json::{Value, json};
-use slotledger_http_api::RepetitionCheck;
+use slotledger_http_api::{DistinctFrom, Downtime, RepetitionCheck};
 use slotledger_ledger::{Date, EntryRequest, OccurredOn, Operation, Registration};
 use slotledger_replica::{
     Finding, RepetitionDraft, Replica, RunningTime, Store, Submission, SubmissionContext, WriteBatch,
@@ -24,6 +24,8 @@ struct Clocks {
     device_hours: f64,
     age_hours: f64,
     has_restarted: bool,
+    downtime: Option<Downtime>,
+    includes_unlisted: bool,
     displayed_height: Option<u64>,
 }
 
@@ -81,7 +83,9 @@ impl Depot {
             displayed_height: clocks.displayed_height,
         };
         let running_time = RunningTime { start_ms: if clocks.has_restarted { now_ms } else { 0 }, now_ms };
-        let draft = RepetitionDraft { check, distinct_from: Default::default(), running_time };
+        let Clocks { downtime, includes_unlisted, .. } = clocks;
+        let distinct_from = DistinctFrom { downtime, includes_unlisted, ..DistinctFrom::default() };
+        let draft = RepetitionDraft { check, distinct_from, running_time };
         let request = serde_json::from_value(request.clone()).unwrap();
         Replica::new(self.genesis.catalog()).compare_request(&view, &reader, &request, &draft).unwrap()
     }
@@ -116,7 +120,7 @@ fn create_registration(card: u64) -> Operation {
 }
 
 #[test]
-fn scan_is_recent_for_a_shift_of_running_time_unless_every_clock_says_that_the_node_was_off_overnight() {
+fn scan_is_recent_for_a_shift_of_running_time_unless_every_clock_and_a_person_say_that_the_node_was_off_overnight() {
     let (mut depot, clocks) = (Depot::new(), Clocks::default());
     let (scan, program_issue) = (create_scan(17, "rice"), create_scan(18, "rice"));
     depot.commit_request(&scan, Some(0.0));
@@ -127,7 +131,8 @@ fn scan_is_recent_for_a_shift_of_running_time_unless_every_clock_says_that_the_n
     assert!(
         !depot.is_questioned(&create_scan(17, "oil"), clocks) && !depot.is_questioned(&create_scan(19, "rice"), clocks)
     );
-    let morning = Clocks { has_restarted: true, device_hours: 20.0, ..clocks };
+    let create_answer = |start_ms, is_overnight| Some(Downtime { start_ms, is_overnight });
+    let morning = Clocks { has_restarted: true, device_hours: 20.0, downtime: create_answer(60_000, true), ..clocks };
     assert!(depot.is_questioned(&scan, morning), "only the device's clock has jumped");
 
     for day in [1, 3, 40] {
@@ -139,6 +144,15 @@ fn scan_is_recent_for_a_shift_of_running_time_unless_every_clock_says_that_the_n
         assert!(depot.is_questioned(&scan, Clocks { has_restarted: false, ..morning }), "the node's clock stood still");
         assert!(depot.is_questioned(&program_issue, morning), "no device has timed the issue");
         assert!(!depot.is_questioned(&scan, morning));
+        for (downtime, expected_text) in [
+            (None, "Was it off for 8 hours"),
+            (create_answer(1, true), "Was it off for 8 hours"),
+            (create_answer(60_000, false), "Already entered"),
+        ] {
+            let clocks = Clocks { downtime, ..morning };
+            assert!(depot.get_question(&scan, clocks).contains(expected_text), "{downtime:?}");
+            assert!(!depot.is_questioned(&create_scan(19, "rice"), clocks));
+        }
     }
 }
 
@@ -200,6 +214,19 @@ fn tally_row_is_compared_by_its_date() {
 }
 
 #[test]
+fn tally_row_of_its_own_booking_date_is_recent_after_the_date_changes() {
+    let mut depot = Depot::new();
+    depot.commit_operation(Operation::SetDate(depot.get_day(1)));
+    depot.commit_request(&create_row(17, 5, depot.get_day(1)), Some(24.0));
+    depot.commit_request(&create_row(18, 5, depot.get_day(0)), Some(24.0));
+    depot.commit_operation(Operation::SetDate(depot.get_day(2)));
+    for (card, running_hours, is_repeated) in [(17, 0.1, true), (17, 8.1, false), (18, 0.1, false)] {
+        let clocks = Clocks { running_hours, device_hours: 48.0, ..Clocks::default() };
+        assert_eq!(depot.is_questioned(&create_scan(card, "rice"), clocks), is_repeated, "{card}, {running_hours} h");
+    }
+}
+
+#[test]
 fn receipt_is_compared_with_equal_recent_ones_and_with_those_that_its_page_did_not_show() {
     let (mut depot, clocks) = (Depot::new(), Clocks::default());
     depot.commit_request(&create_receipt("rice", 500), Some(0.0));
@@ -248,6 +275,11 @@ fn movement_that_waited_behind_a_count_is_no_longer_now() {
     assert_eq!(find_date("rice", clocks), Some(depot.get_day(0)), "a count may be in progress");
     assert_eq!(find_date("rice", Clocks { age_hours: 0.0, ..clocks }), None);
     assert_eq!(
+        find_date("rice", Clocks { age_hours: 0.1, ..clocks }),
+        Some(depot.get_day(1)),
+        "the device's clock is a day behind"
+    );
+    assert_eq!(
         find_date("diesel", Clocks { displayed_height: Some(depot.ledger.height()), ..Clocks::default() }),
         None
     );
@@ -264,6 +296,19 @@ fn entry_whose_id_is_lost_is_recent_on_its_date() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a jump of every clock hides an issue whose id is lost")]
+fn entry_whose_id_is_lost_is_recent_after_the_date_and_the_device_jump() {
+    let mut depot = Depot::new();
+    depot.append_block(vec![(1, vec![depot.encode_entry(create_issue(5))])]);
+    depot.commit_operation(Operation::SetDate(depot.get_day(3)));
+    let clocks = Clocks { has_restarted: true, device_hours: 72.0, ..Clocks::default() };
+    assert!(
+        depot.is_questioned(&create_issue(5), clocks),
+        "known bug: a jump of every clock hides an issue whose id is lost"
+    );
+}
+
+#[test]
 fn gap_questions_the_households_that_collected_in_it_and_the_other_entries_of_its_dates() {
     let (mut depot, clocks) = (Depot::new(), Clocks::default());
     let entries = [create_scan(17, "rice"), create_scan(18, "paracetamol")].map(|scan| depot.encode_entry(scan));
@@ -277,6 +322,9 @@ fn gap_questions_the_households_that_collected_in_it_and_the_other_entries_of_it
     }
     let receipt = create_receipt("beans", 1);
     assert!(depot.get_question(&receipt, clocks).contains("lacks entries up to"));
+    for request in [&receipt, &create_scan(17, "rice")] {
+        assert!(!depot.is_questioned(request, Clocks { includes_unlisted: true, ..clocks }));
+    }
 
     depot.commit_operation(Operation::SetDate(depot.get_day(1)));
     let clocks = Clocks { device_hours: 24.0, ..clocks };

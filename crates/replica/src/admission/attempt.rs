@@ -50,6 +50,14 @@ pub struct RepetitionDraft {
     pub running_time: RunningTime,
 }
 
+impl RepetitionDraft {
+    /// Returns the answer to the question `downtime`, unless it is about another boot.
+    pub(super) fn get_downtime_answer(&self) -> Option<bool> {
+        let downtime = self.distinct_from.downtime?;
+        (downtime.start_ms == self.running_time.start_ms).then_some(downtime.is_overnight)
+    }
+}
+
 /// One try to submit a [`Draft`].
 pub struct Attempt {
     /// The client's name for the entry.

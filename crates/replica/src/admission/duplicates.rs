@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use serde_json::json;
-use slotledger_http_api::{DistinctFrom, RepetitionCheck};
+use slotledger_http_api::{DistinctFrom, Downtime, RepetitionCheck, Role};
 use slotledger_ledger::{Answer, Card, CardNumber, Date, EntryKind, EntryRequest, ItemIndex, OccurredOn, Question};
 
 use super::attempt::{Draft, RepetitionDraft};
@@ -45,23 +45,29 @@ impl Replica {
         view: &View,
         store: &S,
         request: &EntryRequest,
-        RepetitionDraft { check, distinct_from, running_time }: &RepetitionDraft,
+        repetition: &RepetitionDraft,
     ) -> Result<Finding, S::Error> {
+        let &RepetitionDraft { check, ref distinct_from, running_time } = repetition;
+        let is_downtime_overnight = self.is_downtime_overnight.or(repetition.get_downtime_answer());
         let queued = &self.queue.list_queued_submissions(store)?;
         let queued_requests = queued.iter().map(|submission| view.ledger.describe_entry(&submission.entry));
         let pending_replacements = queued_requests.filter_map(|it| it.household.zip(it.new_card)).collect();
-        Comparison { view, queued, pending_replacements, check: *check, distinct_from, running_time: *running_time }
+        Comparison { view, queued, pending_replacements, check, distinct_from, running_time, is_downtime_overnight }
             .compare_request(request, store)
     }
 
     /// Refuses `draft` if it may be a repetition. Otherwise returns it with the time at which its goods moved.
     pub(super) fn check_repetition<'a, S: Store>(
-        &self,
+        &mut self,
         view: &View,
         store: &S,
         draft: &'a Draft,
     ) -> Result<Cow<'a, Draft>, AdmissionError<S::Error>> {
         let Some(repetition) = &draft.repetition else { return Ok(Cow::Borrowed(draft)) };
+        // An auditor may predict, but states nothing.
+        if draft.role >= Role::Clerk {
+            self.is_downtime_overnight = self.is_downtime_overnight.or(repetition.get_downtime_answer());
+        }
         match self.compare_request(view, store, &draft.request, repetition).map_err(AdmissionError::Store)? {
             Finding::New => Ok(Cow::Borrowed(draft)),
             Finding::Dated(occurred_on) => {
@@ -82,6 +88,7 @@ struct Comparison<'a> {
     check: RepetitionCheck,
     distinct_from: &'a DistinctFrom,
     running_time: RunningTime,
+    is_downtime_overnight: Option<bool>,
 }
 
 impl Comparison<'_> {
@@ -93,8 +100,14 @@ impl Comparison<'_> {
         let requests = Vec::from_iter(candidates.iter().map(|it| ledger.describe_entry(&it.submission.entry)));
         let events = Vec::from_iter(candidates.iter().zip(requests.iter().map(|it| Event::new(it, ledger.catalog()))));
         let unanswered = || events.iter().filter(|(candidate, _)| !self.is_answered(&candidate.submission));
-        let matches =
-            Vec::from_iter(unanswered().filter(|(candidate, earlier)| self.may_repeat(&event, candidate, earlier)));
+        let list_matches = |is_overnight| {
+            Vec::from_iter(unanswered().filter(|(it, earlier)| self.may_repeat(&event, it, earlier, is_overnight)))
+        };
+        let matches = list_matches(self.is_downtime_overnight == Some(true));
+        // A night with the node off looks the same as a restart in which every clock jumps.
+        if self.is_downtime_overnight.is_none() && list_matches(true).len() < matches.len() {
+            return Ok(Finding::Repetition(self.ask_about_downtime(), None));
+        }
         if let Some((latest, _)) = matches.first() {
             return Ok(Finding::Repetition(
                 self.ask_about_matches(&event, &matches),
@@ -113,7 +126,9 @@ impl Comparison<'_> {
             earlier.request.kind == EntryKind::Count && event.may_share_goods(earlier) && self.is_unseen(candidate)
         };
         if has_moved && (self.check.age_s > MAX_PRESENT_AGE_S || unanswered().any(is_unseen_count)) {
-            let age_days = u16::try_from(self.check.age_s.div_ceil(DAY_S)).unwrap_or(u16::MAX);
+            // A device's clock may be behind, so the entry is older only by the midnights that it has waited through.
+            let device_date = self.get_date(self.check.created_unix_ms.saturating_add(self.get_age_ms()));
+            let age_days = device_date.to_epoch_days().saturating_sub(self.get_created_date().to_epoch_days());
             let date = self.get_created_date().clamp(ledger.date().subtract_days(age_days), ledger.date());
             return Ok(Finding::Dated(OccurredOn::Date(date)));
         }
@@ -176,18 +191,23 @@ impl Comparison<'_> {
         Ok(candidates)
     }
 
-    fn may_repeat(&self, event: &Event, candidate: &Candidate, earlier: &Event) -> bool {
+    fn may_repeat(&self, event: &Event, candidate: &Candidate, earlier: &Event, is_overnight: bool) -> bool {
         if !event.resembles(earlier) {
             return false;
         }
         let (is_household, is_equal) = (event.is_household_issue(), event.has_equal_line(earlier));
+        let is_recent = self.is_recent(event, candidate, is_overnight);
         let is_same_date = match (event.get_stated_date(), earlier.get_stated_date()) {
             // A page displays totals, in which a person cannot recognize a recent entry.
             (None, None) => {
-                return self.is_unseen(candidate) || (is_household || is_equal) && self.is_recent(event, candidate);
+                return self.is_unseen(candidate) || (is_household || is_equal) && is_recent;
             }
             (Some(date), Some(earlier_date)) => date == earlier_date,
-            (None, Some(earlier_date)) => [self.view.ledger.date(), self.get_created_date()].contains(&earlier_date),
+            // An entry that was booked on its own date may be minutes old, whatever the dates are now.
+            (None, Some(earlier_date)) => {
+                [self.view.ledger.date(), self.get_created_date()].contains(&earlier_date)
+                    || candidate.date == Some(earlier_date) && is_recent
+            }
             (Some(date), None) => {
                 let booking_date = candidate.date.unwrap_or(self.view.ledger.date());
                 match candidate.submission.context.created_unix_ms {
@@ -212,20 +232,22 @@ impl Comparison<'_> {
 
     /// Returns whether the node ran for less than the window between the commit of `candidate` and the making of `event`.
     fn has_run_briefly(&self, event: &Event, candidate: &Candidate) -> bool {
-        let limit_ms = get_window_ms(event) + 1000 * u64::from(self.check.age_s);
+        let limit_ms = get_window_ms(event) + self.get_age_ms();
         let commit_ms = candidate.submission.context.commit_running_time_ms;
         commit_ms.is_some_and(|commit_ms| self.running_time.now_ms.saturating_sub(commit_ms) < limit_ms)
     }
 
-    fn is_recent(&self, event: &Event, candidate: &Candidate) -> bool {
+    /// `is_overnight` says whether the node was off for a shift or longer before this boot.
+    fn is_recent(&self, event: &Event, candidate: &Candidate, is_overnight: bool) -> bool {
         let context = candidate.submission.context;
         let Some(commit_ms) = context.commit_running_time_ms else {
             return candidate.date >= Some(self.get_first_recent_date(event));
         };
-        // The time for which the node was off counts only if the ledger and the devices agree that it has passed.
+        // The time for which the node was off counts only if the ledger and the devices also agree that it has passed.
         let has_device_time_passed =
             |unix_ms| self.check.created_unix_ms.saturating_sub(unix_ms) >= get_window_ms(event);
-        let was_off_overnight = commit_ms < self.running_time.start_ms
+        let was_off_overnight = is_overnight
+            && commit_ms < self.running_time.start_ms
             && candidate.date < Some(self.view.ledger.date())
             && context.created_unix_ms.is_some_and(has_device_time_passed);
         self.has_run_briefly(event, candidate) && !was_off_overnight
@@ -237,6 +259,10 @@ impl Comparison<'_> {
         let max_age_days = u16::try_from(self.check.age_s / DAY_S + 1).unwrap_or(u16::MAX);
         let start_date = self.get_date(self.check.created_unix_ms.saturating_sub(get_window_ms(event)));
         start_date.clamp(date.subtract_days(max_age_days), date)
+    }
+
+    fn get_age_ms(&self) -> u64 {
+        1000 * u64::from(self.check.age_s)
     }
 
     fn get_created_date(&self) -> Date {
@@ -282,6 +308,22 @@ impl Comparison<'_> {
                 end_date.format_day_and_month()
             )
         }))
+    }
+
+    fn ask_about_downtime(&self) -> Question {
+        let RunningTime { start_ms, now_ms } = self.running_time;
+        let uptime_minutes = now_ms.saturating_sub(start_ms) / 60_000;
+        let text = format!(
+            "The depot's computer last started {} h {} min ago. Was it off for 8 hours or more just before that?",
+            uptime_minutes / 60,
+            uptime_minutes % 60
+        );
+        let answers =
+            [("Yes, overnight or longer", true), ("No, or I do not know", false)].map(|(label, is_overnight)| {
+                let downtime = Some(Downtime { start_ms, is_overnight });
+                Answer::new(label, json!({"distinct_from": DistinctFrom { downtime, ..self.distinct_from.clone() }}))
+            });
+        Question::new("downtime", text, answers)
     }
 
     /// Returns the question whose answer accepts all `matches`. It names each one that has an equal quantity.
