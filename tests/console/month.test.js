@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import { DAY_MS } from "../../crates/node/console/format.js";
 import {
+  answerQuestion,
   assertVerdict,
   clickButton,
   fillDialog,
@@ -31,7 +32,7 @@ function getDate(dayIndex) {
   return new Date(firstUnixMs + dayIndex * DAY_MS).toISOString().slice(0, 10);
 }
 
-it("meets one question per stocktake and no other, and ends with the true stock", async (test) => {
+it("meets one question per stocktake and per restart between equal supplies, and ends with the true stock", async (test) => {
   const page = await openAs(test, "supervisor", "Counter");
   /** @type {Promise<string | undefined>[]} */
   const refusals = [];
@@ -73,9 +74,16 @@ it("meets one question per stocktake and no other, and ends with the true stock"
     await openPage(page, "Stock");
   }
 
-  async function supplyGenerator() {
+  /**
+   * @param {boolean} [isRepeated] Whether an equal supply is only seconds of running time old, because the days here are
+   *   that short. Only a person can then tell the night from a jump of every clock.
+   */
+  async function supplyGenerator(isRepeated = false) {
     await clickButton(locateRow(page, "Stock", "diesel"), "Supply");
-    await submitDialog(page, { Quantity: "200", Recipient: "generator-1" });
+    await Promise.all([
+      submitDialog(page, { Quantity: "200", Recipient: "generator-1" }),
+      isRepeated && answerQuestion(page, /Was it off for 8 hours/, /^Yes/),
+    ]);
     await page.locator(".card").first().and(page.locator(".go")).getByRole("button", { name: "Handed over" }).click();
     await openPage(page, "Stock");
     store.diesel -= 200;
@@ -120,7 +128,7 @@ it("meets one question per stocktake and no other, and ends with the true stock"
   await assertTrueStock();
 
   await startDay(9);
-  await supplyGenerator();
+  await supplyGenerator(true);
   const firstWaybill = await sendTruck([{ item: "rice", quantity: 2000 }]);
   await openPage(page, "Transfers");
   await clickButton(locateRow(page, "Incoming", firstWaybill), "Confirm arrival");
@@ -143,7 +151,7 @@ it("meets one question per stocktake and no other, and ends with the true stock"
 
   // One truck is unloaded but not confirmed, and one is still on the road.
   await startDay(30);
-  await supplyGenerator();
+  await supplyGenerator(true);
   const unloadedWaybill = await sendTruck([
     { item: "rice", quantity: 500 },
     { item: "amoxicillin", quantity: 300 },
@@ -171,5 +179,5 @@ it("meets one question per stocktake and no other, and ends with the true stock"
   store.diesel += 900;
   await serveHouseholds(1);
   await assertTrueStock();
-  assert.deepEqual(await Promise.all(refusals), ["unbooked_documents", "unbooked_documents"]);
+  assert.deepEqual(await Promise.all(refusals), ["unbooked_documents", "downtime", "downtime", "unbooked_documents"]);
 });

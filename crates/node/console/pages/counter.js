@@ -60,9 +60,9 @@ async function reportWrongCard(context, id) {
     });
     if (!answer) return;
     if (!answer.isIssueWrong) {
-      await queue.updateEntry(id, ({ rescanCount = 0 }) => ({
+      await queue.updateEntry(id, (stored) => ({
         isRescanned: false,
-        rescanCount: Math.max(0, rescanCount - 1),
+        rescanCount: Math.max(0, (stored.rescanCount ?? 0) - 1),
       }));
       return;
     }
