@@ -347,6 +347,12 @@ impl Entry {
         }
     }
 
+    /// Returns whether the entry is a depot's own record of goods that have moved or were counted, or takes one back.
+    pub fn may_move_stock(&self) -> bool {
+        !self.is_system()
+            && !matches!(self, Self::Admin(_) | Self::Flag(_) | Self::ReplaceCard { .. } | Self::CorrectExpiry { .. })
+    }
+
     /// Returns whether the entry tells what its depot knows of the date.
     pub fn is_date_report(&self) -> bool {
         matches!(

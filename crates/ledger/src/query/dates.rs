@@ -16,6 +16,9 @@ impl Ledger {
         if passed_dates.is_empty() {
             return false;
         }
+        if entry.get_occurred_on().is_some_and(|date| date > passed_dates.start) {
+            return true;
+        }
         let [first_height, last_height] = [passed_dates.start, passed_dates.end].map(Proposal::encode_effective_date);
         let is_operation_due = || {
             let ids = (first_height + 1, 0)..=(last_height, u32::MAX);
@@ -38,7 +41,6 @@ impl Ledger {
                 lines.iter().any(|line| is_household && is_period_ending(line) || has_expiring_lot(line))
                     || is_operation_due()
             }
-            Entry::LateIssue { issued_on, .. } => issued_on > passed_dates.start || is_operation_due(),
             Entry::Transfer { line, .. } => has_expiring_lot(&line) || is_operation_due(),
             Entry::Convoy { lines, .. } => lines.iter().any(has_expiring_lot) || is_operation_due(),
             // An issue that is queued behind these would not find their lot in the state.
@@ -48,7 +50,7 @@ impl Ledger {
             Entry::Reverse { .. } | Entry::Return { .. } => self.restores_expiring_lot(depot, entry, &passed_dates),
             // The date of a count decides which dated entries it includes.
             Entry::Count { .. } => true,
-            Entry::ReplaceCard { .. } => is_operation_due(),
+            Entry::LateIssue { .. } | Entry::ReplaceCard { .. } => is_operation_due(),
             _ => false,
         }
     }

@@ -28,12 +28,6 @@ impl Settings {
         })
     }
 
-    /// Returns the epoch of the last set-back that would have corrected `date`, for a record that has no epoch.
-    pub(super) fn find_set_back(&self, date: Date) -> Option<u32> {
-        let covers_date = |correction: &DateCorrection| matches!(*correction, DateCorrection::SetBack { from, to, .. } if to < date && date <= from);
-        self.date_corrections.iter().rposition(covers_date).map(|index| index as u32)
-    }
-
     pub(super) fn get_epoch(&self) -> u32 {
         self.date_corrections.len() as u32
     }
@@ -62,10 +56,6 @@ impl Executor<'_> {
             date = date.add_days(jump.to.count_days_since(jump.from.date));
         }
         self.settings.correct_recorded_date(date, epoch)
-    }
-
-    pub(super) fn get_age_days(&self, date: RecordedDate) -> u16 {
-        self.globals.date.count_days_since(self.resolve_date(date))
     }
 
     /// Returns the number of date corrections before rule version 3, whose records have no epoch of their own.

@@ -5,6 +5,7 @@ use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{AtHeight, Stocktake, StocktakeRow};
 use slotledger_ledger::Ledger;
 
+use super::admission::read_clock;
 use super::extract::SharedState;
 use super::problem::{Problem, query_snapshot};
 use super::reading::{ReadParameters, ReadReply, Readable};
@@ -23,9 +24,13 @@ pub(super) async fn get_stocktake(
         let (snapshot, depot) = (readable.read_shared_state(&shared, view)?, shared.config.index);
         let replica = shared.replica.lock();
         let (series, after_sequence) = (replica.start_series(view, reader)?, replica.get_last_sequence(view, reader)?);
+        let date = match view.get_stale_reason() {
+            Some(_) => snapshot.date,
+            None => replica.calendar.get_today(&view.ledger, read_clock(&shared)).map_err(Problem::from)?,
+        };
         let waybills = series.ledger().iter_waybills(Some(depot));
         Ok(snapshot.create_reply(Stocktake {
-            date: snapshot.date,
+            date,
             after_sequence,
             rows: list_rows(series.ledger(), depot),
             waybills: waybills.filter(|waybill| waybill.is_open && waybill.receiver == depot).collect(),

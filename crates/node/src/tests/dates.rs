@@ -188,8 +188,6 @@ fn issue_that_committed_before_midnight_names_its_expired_lot_before_the_ledger_
 fn old_start_date_issues_no_lot_that_has_expired_since() {
     let cluster = Cluster::start(get_today().subtract_days(120));
     let node = &cluster.nodes[0];
-    let diesel_issue = json!({"kind": "issue", "item": "diesel", "quantity": 5, "recipient": "generator-1"});
-    assert_eq!(post_entry(node, "diesel", diesel_issue, 180).json["outcome"], "applied");
     let receipt = json!({
         "kind": "receive", "item": "amoxicillin", "quantity": 5, "lot": "A", "expires_on": get_today().subtract_days(10),
     });

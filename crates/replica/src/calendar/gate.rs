@@ -14,12 +14,18 @@ use super::{Calendar, DateAnswer, DateRefusal, HostClock};
 pub(super) struct PossibleDates {
     pub first_date: Date,
     pub last_date: Date,
+    /// Whether the ledger's date may lag by more than the minutes after a midnight.
+    pub may_lag: bool,
 }
 
 impl PossibleDates {
-    /// Returns whether the result of `depot`'s `entry` depends on which of the dates is true.
+    /// Returns whether `depot`'s `entry` depends on which of the dates is true.
+    ///
+    /// Under a lag every movement does: its date of booking orders it against later counts and paper issues, and unlike
+    /// a date that is ahead, no correction raises it.
     pub fn affects_entry(self, ledger: &Ledger, depot: NodeIndex, entry: &EncodedEntry) -> bool {
-        [self.first_date, self.last_date].into_iter().any(|date| ledger.is_date_dependent(depot, entry, date))
+        self.may_lag && entry.decode().may_move_stock()
+            || [self.first_date, self.last_date].into_iter().any(|date| ledger.is_date_dependent(depot, entry, date))
     }
 }
 
@@ -35,11 +41,23 @@ impl Calendar {
         clock: HostClock,
     ) -> Result<(), DateRefusal> {
         answer.map(|answer| self.record_answer(ledger, answer, clock)).transpose()?;
-        match self.find_possible_dates(ledger, clock) {
+        // In a stall, a depot with a date of its own accepts what its hold will keep until the ledger follows.
+        let can_hold = self.settling_start_us.is_none() && self.get_own_date(ledger, clock).is_some();
+        let dates = self.find_possible_dates(ledger, clock);
+        match dates.map(|dates| PossibleDates { may_lag: dates.may_lag && !can_hold, ..dates }) {
             Some(dates) if self.is_queue_held || dates.affects_entry(ledger, depot, entry) => {
                 Err(self.create_refusal(ledger, answer, clock))
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Returns the date for a document that is opened at `clock`: the ledger's, or the depot's if that may be a later one.
+    pub fn get_today(&self, ledger: &Ledger, clock: HostClock) -> Result<Date, DateRefusal> {
+        match self.get_own_date(ledger, clock) {
+            _ if self.accepts_date(ledger, clock) => Ok(ledger.date()),
+            Some((date, _)) if date >= ledger.date() => Ok(date),
+            _ => Err(DateRefusal::Unsettled(self.describe_doubt(ledger, clock))),
         }
     }
 
@@ -70,6 +88,7 @@ impl Calendar {
         (!is_accepted).then(|| PossibleDates {
             first_date: own_date.unwrap_or(ledger.start_date()).min(ledger_date),
             last_date: own_date.unwrap_or(Date::MAX).max(status.disputing_date.unwrap_or(ledger_date)),
+            may_lag: own_date.is_none_or(|date| date > ledger_date && !has_just_passed_midnight()),
         })
     }
 }

@@ -4,6 +4,7 @@ use slotledger_core_api::{Hold, Ticket};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, EncodedEntry, Ledger};
 
+use super::gate::PossibleDates;
 use super::sources::MAX_CLOCK_SKEW_US;
 use super::{Calendar, HostClock};
 
@@ -57,8 +58,10 @@ impl Calendar {
             self.review_date(ledger, is_running, clock);
             report = self.create_report(ledger, depot, clock.monotonic_us);
         }
-        let possible_dates = self.find_possible_dates(ledger, clock);
         let own_date = self.get_own_date(ledger, clock).map(|(date, _)| date);
+        // A depot without a source accepts no movement in doubt, so those in its queue belong under the ledger's date.
+        let possible_dates = (self.find_possible_dates(ledger, clock))
+            .map(|dates| PossibleDates { may_lag: dates.may_lag && own_date.is_some(), ..dates });
         let is_ledger_ahead = own_date.is_some_and(|date| date < ledger.date());
         let must_wait = |pending: &&PendingEntry| {
             let is_overdue = pending.ticket <= self.overdue_ticket
@@ -66,7 +69,7 @@ impl Calendar {
             // An entry of the last minute may still have the date of its submission. Holding those at midnight would make
             // every depot refuse the block that has them.
             possible_dates.is_some_and(|dates| {
-                (is_overdue || is_ledger_ahead) && dates.affects_entry(ledger, depot, &pending.entry)
+                (is_overdue || is_ledger_ahead || dates.may_lag) && dates.affects_entry(ledger, depot, &pending.entry)
             })
         };
         let hold = pending_entries

@@ -11,6 +11,12 @@ use crate::{
 };
 
 impl Settings {
+    /// Returns the epoch of the last set-back that would have corrected `date`, for a record that has no epoch.
+    pub(super) fn find_set_back(&self, date: Date) -> Option<u32> {
+        let covers_date = |correction: &DateCorrection| matches!(*correction, DateCorrection::SetBack { from, to, .. } if to < date && date <= from);
+        self.date_corrections.iter().rposition(covers_date).map(|index| index as u32)
+    }
+
     /// Marks the set-backs from `index` on as mistakes, which `new_date` corrects.
     pub(in crate::rules) fn undo_set_backs(&mut self, index: usize, old_date: Date, new_date: Date) {
         let mut from = old_date;

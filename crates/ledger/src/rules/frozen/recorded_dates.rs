@@ -46,6 +46,10 @@ impl Executor<'_> {
             .then_some(date)
     }
 
+    pub(super) fn get_age_days(&self, date: RecordedDate) -> u16 {
+        self.globals.date.count_days_since(self.resolve_date(date))
+    }
+
     /// Records the executing boot entry, unless it is the depot's first.
     pub(in crate::rules) fn record_restart(&mut self) {
         if self.has_version_3_rules() && self.depot_record.next_sequence > 0 {

@@ -66,7 +66,7 @@ fn no_timeout_admits_an_entry_after_a_long_outage() {
 fn pending_entry_is_held_for_the_date_of_one_device_until_the_ledger_has_it() {
     let mut valley = Valley::new(7, 0);
     valley.run_for(10);
-    for request in [json!({"kind": "receive", "item": "bread", "quantity": 1}), create_ration("rice", 1)] {
+    for request in [json!({"kind": "flag", "household": 1}), create_ration("rice", 1)] {
         valley.submit_request(0, request, None).unwrap();
     }
     valley.hosts.iter_mut().for_each(|host| host.has_chip = false);
@@ -75,7 +75,7 @@ fn pending_entry_is_held_for_the_date_of_one_device_until_the_ledger_has_it() {
     valley.review_host(0, LedgerState::Stale);
     assert_eq!(valley.hosts[0].review.as_ref().unwrap().hold.as_ref().map(|hold| hold.first_ticket), Some(2));
     assert_eq!(valley.run_for(3600), [Outcome::Applied]);
-    assert!(valley.submit_request(0, json!({"kind": "receive", "item": "bread", "quantity": 1}), None).is_err());
+    assert!(valley.submit_request(0, json!({"kind": "flag", "household": 2}), None).is_err());
     (1..4).for_each(|depot| valley.state_date(depot, true));
     assert_eq!((valley.run_for(10), valley.get_ledger_day()), (vec![Outcome::Applied], 40));
 }
@@ -200,4 +200,30 @@ fn depot_with_a_correct_clock_asks_nothing_in_a_stall_across_midnight() {
     valley.now_ms = DAY_MS;
     (0..100).for_each(|_| valley.stall_tick());
     assert_eq!(valley.submit_ration(0, None), "waits");
+}
+
+#[test]
+fn no_movement_or_stocktake_gets_a_lagging_date() {
+    let mut valley = Valley::after_outage(0, 3);
+    valley.sign_in_device(0, 0);
+    valley.run_for(60);
+    for depot in [0, 1] {
+        assert!(valley.submit_request(depot, json!({"kind": "receive", "item": "rice", "quantity": 1}), None).is_err());
+        assert!(valley.submit_request(depot, create_ration("rice", 1), None).is_err());
+        assert_eq!(valley.submit_request(depot, json!({"kind": "flag", "household": 1}), None), Ok(()));
+    }
+    let dates =
+        [0, 1].map(|depot| valley.hosts[depot].calendar.get_today(&valley.ledger, valley.read_clock(depot)).ok());
+    assert_eq!(dates, [Some(get_date(3)), None]);
+}
+
+#[test]
+fn document_of_the_new_day_waits_for_the_ledger_instead_of_being_refused_as_a_future_one() {
+    let mut valley = Valley::new(7, 0);
+    valley.now_ms = DAY_MS;
+    let results = [0, 1].map(|day| {
+        let receipt = json!({"kind": "receive", "item": "rice", "quantity": 1, "occurred_on": get_date(day)});
+        valley.submit_request(0, receipt, None).is_ok()
+    });
+    assert_eq!(results, [true, false]);
 }

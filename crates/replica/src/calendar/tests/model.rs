@@ -253,10 +253,15 @@ impl<'a> History<'a> {
         let is_overtaken = self.mistake_ms.is_some() && ledger_day != previous_day;
         let is_stated = (!self.valley.hosts[*depot].has_chip || error_ms != 0)
             && self.mistake_ms.is_some_and(|it| now_ms - it < HOUR_MS + 60_000);
+        // Outside the minutes after midnight, even a result that is the same must not be booked under an earlier day.
+        let is_backdated = error_ms == 0 && ledger_day < (submitted_ms - 660_000) / DAY_MS;
         if !is_same_result && (shows_false_date || is_stated || is_overtaken) {
             self.totals.excused_count += 1;
             self.excused_cards.insert(card);
-        } else if !is_same_result || outcome.is_applied() != is_due && !self.excused_cards.contains(&card) {
+        } else if !is_same_result
+            || is_backdated
+            || outcome.is_applied() != is_due && !self.excused_cards.contains(&card)
+        {
             let (valley, time_s, age_s) = (&self.valley, now_ms % DAY_MS / 1000, (now_ms - submitted_ms) / 1000);
             let own_date = valley.hosts[*depot].calendar.get_own_date(&valley.ledger, valley.read_clock(*depot));
             self.totals.failures.push(format!(
