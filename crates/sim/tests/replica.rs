@@ -165,15 +165,21 @@ fn entry_that_a_wrong_clock_holds_commits_after_the_timeout() {
 }
 
 #[test]
-fn wrong_clock_makes_a_count_ask_for_the_date_and_delays_no_receipt_after_a_restart() {
+fn wrong_clock_asks_while_the_date_is_disputed_and_otherwise_delays_a_restart_by_under_a_minute() {
     let scenario = Scenario { workload: Vec::new(), duration_us: 600 * SECOND_US, ..create_scenario(Vec::new()) };
     let mut simulation = start_simulation(&scenario);
     (0..3).for_each(|node| simulation.set_clock_error(node, 3));
-    simulation.run_until(400 * SECOND_US);
+    simulation.run_until(300 * SECOND_US);
     let ledger = simulation.get_ledger(0).unwrap().clone();
     let create_entry = |kind| encode_entry(&ledger, kind, 7);
-    let result = simulation.submit_entry(0, "count".into(), create_entry(EntryKind::Count));
-    assert!(matches!(result, Err(Refusal::Date(_))), "{result:?}");
+    // More than f later clocks may be the correct ones, beside four that lag.
+    for kind in [EntryKind::Count, EntryKind::Receive] {
+        let refusal = simulation.submit_entry(0, "disputed".into(), create_entry(kind)).unwrap_err();
+        assert_eq!(refusal.to_string(), "What is today's date?");
+    }
+    simulation.set_clock_error(2, 0);
+    simulation.run_until(400 * SECOND_US);
+    simulation.submit_entry(0, "count".into(), create_entry(EntryKind::Count)).unwrap();
     simulation.run_until(400 * SECOND_US + 20_000);
     simulation.restart_node(0);
     let acceptance_s = (401..460).find(|time_s| {
@@ -181,7 +187,7 @@ fn wrong_clock_makes_a_count_ask_for_the_date_and_delays_no_receipt_after_a_rest
         simulation.submit_entry(0, "receipt".into(), create_entry(EntryKind::Receive)).is_ok()
     });
     simulation.run_until((acceptance_s.unwrap() + 5) * SECOND_US);
-    assert_eq!(simulation.get_ledger(0).unwrap().get_stock(0, 0), ledger.get_stock(0, 0) + 7);
+    assert_eq!(simulation.get_ledger(0).unwrap().get_stock(0, 0), 14);
 }
 
 #[test]
