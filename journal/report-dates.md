@@ -23,5 +23,9 @@ Each month must show the physical movements, and only the true losses as count d
 **Costs.** A month is never final; the archive from which a report was printed reproduces it. Late issues of earlier releases also move to their
 month of handover in `monthly`, as they already did in `distribution`.
 
-**Limits.** A transfer that is booked without a date after its dated arrival makes `in_transit` negative in between. An undated entry that
-was booked after a count's `counted_on`, and that the count then names as earlier, keeps the day of its booking.
+**Undated entries.** At first they kept the day of their booking. That was wrong where a later entry proves an earlier day: a dated arrival
+made `in_transit` negative, and a month's closing stock differed from a backdated count that included the entry. Both now give the entry an upper
+bound (`date_bounds.rs`). Clamping `in_transit` at zero was rejected, because the goods would then be in both depots' closing stock. A confirmation
+without a waybill does not name its transfers, so the report replays the open waybills of each route that has a backdated movement.
+
+**Limit.** A transfer that states a later date than its arrival keeps it, because nothing shows which of the two is wrong.

@@ -222,3 +222,60 @@ fn counted_load_arrives_before_the_count_and_goes_back_after_it() {
     let figures = list_monthly_figures(chain, "transfer_in,transfer_out,count_adjustment,closing,in_transit");
     assert_eq!(figures, ["0,0,0,20000,400", "400,0,0,20400,0", "0,400,0,20000,0"]);
 }
+
+#[test]
+fn undated_transfer_leaves_no_later_than_its_goods_arrive() {
+    for (has_waybill, is_reversed, expected) in [
+        (true, false, ["0,0,20000", "70,20,19930", "400,0,19530"]),
+        (false, false, ["0,0,20000", "470,420,19530", "0,0,19530"]),
+        (false, true, ["0,0,20000", "0,0,20000", "470,0,19530"]),
+    ] {
+        let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+        chain.append_date("2025-03-04".parse().unwrap());
+        let [_, waybill] = [400, 70].map(|quantity| {
+            let transfer = json!({"kind": "transfer", "item": "diesel", "quantity": quantity, "counterparty": 1});
+            chain.apply_request(0, "Amina", transfer)
+        });
+        let confirmation = json!({
+            "kind": "confirm", "item": "diesel", "counterparty": 0, "occurred_on": "2025-02-27",
+            "quantity": if has_waybill { 20 } else { 420 }, "waybill": has_waybill.then_some(waybill),
+        });
+        let sequence = chain.apply_request(1, "Bao", confirmation);
+        if is_reversed {
+            chain.apply_request(1, "Bao", json!({"kind": "reverse", "target_sequence": sequence}));
+        }
+        let archive = open_archive(chain);
+        let actual = ["2025-01", "2025-02", "2025-03"].map(|month| {
+            let rows = build_monthly_report(&archive, month.parse().unwrap(), None).unwrap().rows;
+            let rows = Vec::from_iter(rows.into_iter().filter(|row| row.item == "diesel"));
+            assert!(rows[1].in_transit >= 0, "{:?}", rows[1]);
+            let card = build_stock_card(&archive, Some(month.parse().unwrap()), 0, "diesel").unwrap();
+            assert_eq!(card.closing, rows[0].closing);
+            format!("{},{},{}", rows[0].transfer_out, rows[1].transfer_in, rows[0].closing)
+        });
+        assert_eq!(actual, expected, "has_waybill {has_waybill}, is_reversed {is_reversed}");
+    }
+}
+
+#[test]
+fn undated_entry_precedes_the_backdated_count_that_includes_it() {
+    for (is_counted, is_reversed, expected) in [
+        (true, false, ["600,-5,20595", "0,0,20595", "0,0,20595"]),
+        (false, false, ["0,-5,19995", "600,0,20595", "0,0,20595"]),
+        (true, true, ["0,0,20000", "600,0,20600", "0,0,20600"]),
+    ] {
+        let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+        chain.history = Some(Vec::new());
+        chain.append_date("2025-02-02".parse().unwrap());
+        chain.apply_request(0, "Amina", json!({"kind": "receive", "item": "diesel", "quantity": 600}));
+        chain.append_date("2025-03-01".parse().unwrap());
+        let mut count = create_count(OPENING_DIESEL - 5 + if is_counted { 600 } else { 0 });
+        (count["counted_on"], count["is_counted"]) = ("2025-01-31".into(), is_counted.into());
+        let sequence = chain.apply_prepared_request(count);
+        if is_reversed {
+            chain.apply_request(0, "Bao", json!({"kind": "reverse", "target_sequence": sequence}));
+        }
+        let actual = list_monthly_figures(chain, "received,count_adjustment,closing");
+        assert_eq!(actual, expected, "is_counted {is_counted}, is_reversed {is_reversed}");
+    }
+}

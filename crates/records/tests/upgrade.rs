@@ -24,7 +24,7 @@ fn the_extended_archive_verifies_and_gives_receipts_of_both_formats() {
             .unwrap()
     };
     let writer = ArchiveWriter::resume(Vec::new(), &old_archive).unwrap();
-    let mut chain = Chain { writer, secret_keys: (0..4).map(read_key).collect() };
+    let mut chain = Chain { writer, secret_keys: (0..4).map(read_key).collect(), history: None };
     let announce_rules = |depot| (depot, RuleAnnouncer::default().poll_entry(chain.ledger(), depot, 0).unwrap());
     chain.append_entries((0..4).map(announce_rules).collect(), true);
     let request = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 99});

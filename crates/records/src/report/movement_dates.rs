@@ -11,6 +11,7 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, Entry, EntryTime, ItemIndex, LotCode, Movement, MovementKind};
 
 use super::{
+    date_bounds::{MovementKey, get_movement_key, list_arrival_bounds, list_count_bounds},
     operations::may_have_event,
     period::{Month, list_corrected_dates},
     scan::{CommittedEntry, EntryKey, Scanner},
@@ -25,6 +26,13 @@ pub(super) struct MovementTime {
     entry_time: EntryTime,
     /// Negative before that entry, and positive after it.
     offset: i8,
+}
+
+impl MovementTime {
+    /// Returns the time of a movement that directly precedes this one.
+    pub fn get_predecessor(self) -> Self {
+        Self { offset: self.offset.saturating_sub(1), ..self }
+    }
 }
 
 /// A count of one item and lot.
@@ -43,6 +51,8 @@ pub(super) struct MovementDates {
     target_dates: HashMap<EntryKey, Date>,
     /// By depot, item and lot, the counts in ledger order. It has only the items whose movements depend on a count.
     counts: FxHashMap<(NodeIndex, ItemIndex, Option<LotCode>), Vec<Count>>,
+    /// The latest time at which a movement can have happened, by the dates of later entries.
+    bounds: FxHashMap<MovementKey, MovementTime>,
 }
 
 /// Returns whether `movement` of `entry` corrects the difference of an earlier count, which has already reflected the entry.
@@ -85,6 +95,7 @@ impl MovementDates {
             booking_dates: last_heights.zip(list_corrected_dates(scanner.archive)?).collect(),
             target_dates: targets.into_iter().filter_map(|(key, date)| Some((key, date?))).collect(),
             counts: FxHashMap::default(),
+            bounds: FxHashMap::default(),
         };
         let needs_counts = |&&(_, is_reclassified, target): &&(_, bool, Option<EntryKey>)| {
             is_reclassified || target.is_some_and(|key| dates.target_dates.contains_key(&key))
@@ -93,7 +104,27 @@ impl MovementDates {
         if !items.is_empty() {
             dates.read_counts(scanner, segment_indexes.end, &items)?;
         }
+        // A count can date an arrival, which then dates its dispatch.
+        dates.add_bounds(list_count_bounds(scanner, &dates, segment_indexes.clone(), &is_relevant)?);
+        dates.add_bounds(list_arrival_bounds(scanner, &dates, segment_indexes, &is_relevant)?);
         Ok(dates)
+    }
+
+    fn add_bounds(&mut self, bounds: Vec<(MovementKey, MovementTime)>) {
+        for (key, time) in bounds {
+            self.bounds.entry(key).and_modify(|bound| *bound = time.min(*bound)).or_insert(time);
+        }
+    }
+
+    /// Returns the bound of `movement` if `entry` states no date, and was booked on a later date than that bound.
+    fn find_bound(&self, entry: &CommittedEntry, movement: &Movement) -> Option<MovementTime> {
+        let bound = *self.bounds.get(&get_movement_key(entry, movement))?;
+        (self.find_stated_date(entry).is_none() && bound.date < self.get_booking_time(entry).date).then_some(bound)
+    }
+
+    /// Returns the corrected date of the segment with `index`.
+    pub fn get_segment_date(&self, index: usize) -> Date {
+        self.booking_dates[index].1
     }
 
     fn read_counts(
@@ -177,9 +208,10 @@ impl MovementDates {
     /// date, only the last count is known to follow it.
     pub fn find_corrected_count(&self, entry: &CommittedEntry, movement: &Movement) -> Option<&Count> {
         let counts = || self.iter_counts(entry, movement);
+        let date = self.find_stated_date(entry).or_else(|| Some(self.find_bound(entry, movement)?.date));
         let next_count = match self.find_reversed_count(entry, movement) {
             Some(reversed_count) => counts().find(|count| count.sequence > reversed_count.sequence),
-            None => self.find_stated_date(entry).and_then(|date| {
+            None => date.and_then(|date| {
                 counts().rfind(|count| count.time.date == date).or_else(|| counts().find(|it| it.time.date > date))
             }),
         };
@@ -187,7 +219,7 @@ impl MovementDates {
     }
 
     pub fn get_time(&self, entry: &CommittedEntry, movement: &Movement) -> MovementTime {
-        let time = self.get_stated_time(entry);
+        let time = self.find_bound(entry, movement).unwrap_or_else(|| self.get_stated_time(entry));
         if is_reclassification(entry, movement) {
             let count = self.find_corrected_count(entry, movement);
             return count.map_or(time, |count| MovementTime { offset: 1, ..count.time });

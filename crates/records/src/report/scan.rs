@@ -158,10 +158,24 @@ impl CommittedEntry<'_> {
         self.is_applied.then_some((self.depot, sequence))
     }
 
+    /// Returns the entry with its submitter and its stated facts.
+    pub fn to_encoded(&self) -> EncodedEntry {
+        // No block hash covers an entry that is not canonical, so only a forged archive has one.
+        EncodedEntry::from_bytes(self.bytes).unwrap_or_else(|_| EncodedEntry::boot(0))
+    }
+
+    /// Returns whether a node generated the entry, and no client.
+    pub fn is_generated(&self) -> bool {
+        use Entry::*;
+        matches!(
+            self.entry,
+            Calendar { .. } | DateAbstention | ElapsedDay { .. } | CorrectedCalendar { .. } | Boot { .. }
+        )
+    }
+
     /// Returns the entry with its names, and its submitter.
     pub fn describe(&self, ledger: &Ledger) -> (EntryRequest, Option<String>) {
-        // No block hash covers an entry that is not canonical, so only a forged archive has one.
-        let entry = EncodedEntry::from_bytes(self.bytes).unwrap_or_else(|_| EncodedEntry::boot(0));
+        let entry = self.to_encoded();
         (ledger.describe_entry(&entry), ledger.get_submitter(self.depot, &entry))
     }
 }

@@ -88,7 +88,8 @@ pub fn build_stock_card(
         (movement.depot, movement.item) == (depot, item)
             && !matches!(movement.kind, MovementKind::TransitLoss | MovementKind::OverAllowance)
     };
-    let dates = MovementDates::read(&scanner, period.get_booking_indexes(archive), is_on_card)?;
+    // Another depot's arrival can date a transfer of this one.
+    let dates = MovementDates::read(&scanner, period.get_booking_indexes(archive), |it| it.item == item)?;
     let segment_indexes = scanner.select_segments(period.get_booking_indexes(archive), |segment| {
         let first_total = segment.summary.totals.movements.range((depot, item, MovementKind::Receive)..).next();
         first_total.is_some_and(|(key, _)| (key.0, key.1) == (depot, item))

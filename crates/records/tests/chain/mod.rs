@@ -9,8 +9,8 @@ use serde_json::Value;
 use slotledger_crypto::{Aggregate, LinkKey, NodeIndex, NodeSet, Scheme, SecretKey, Signature};
 use slotledger_ledger::{
     Batch, Block, Catalog, Certificate, CertifiedBlock, Committee, DepotWeight, EncodedEntry, Entry, EntryRequest,
-    Execution, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, Proposal, ProvenKey, Registration,
-    get_finalize_message,
+    Execution, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, PastEntry, Proposal, ProvenKey,
+    Registration, get_finalize_message,
 };
 use slotledger_records::archive::ArchiveWriter;
 
@@ -35,12 +35,14 @@ pub struct Chain<W> {
     pub writer: ArchiveWriter<W>,
     /// The keys with which depots sign, by index.
     pub secret_keys: Vec<SecretKey>,
+    /// The entries of depot 0, if a test has set it before the first block.
+    pub history: Option<Vec<PastEntry>>,
 }
 
 impl<W: Write> Chain<W> {
     pub fn new(output: W, genesis: &Genesis) -> Self {
         let secret_keys = genesis.committee().members().iter().map(create_key).collect();
-        Self { writer: ArchiveWriter::create(output, genesis).unwrap(), secret_keys }
+        Self { writer: ArchiveWriter::create(output, genesis).unwrap(), secret_keys, history: None }
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -57,6 +59,9 @@ impl<W: Write> Chain<W> {
         });
         let block = Block { height: self.ledger().height() + 1, batches: batches.collect() };
         let execution = self.ledger().execute(&block).unwrap();
+        if let Some(history) = &mut self.history {
+            history.extend(PastEntry::list_entries(&block, &execution, 0));
+        }
         let signers = NodeSet::full(self.ledger().committee().quorum());
         let signature =
             if is_signed { self.sign_execution(&execution, signers) } else { Signature([0; Signature::BYTES]) };
@@ -79,6 +84,15 @@ impl<W: Write> Chain<W> {
         assert_eq!(self.ledger().predict_outcome(depot, &entry).rejection(), None);
         self.append_entries(vec![(depot, self.ledger().attribute_entry(depot, &entry, submitter))], true);
         self.ledger().get_next_sequence(depot) - 1
+    }
+
+    /// As [`Chain::apply_request`] at depot 0, but prepares the entry from `history`, as a node does.
+    pub fn apply_prepared_request(&mut self, request: Value) -> u64 {
+        let (request, history) = (serde_json::from_value(request).unwrap(), self.history.as_ref().unwrap());
+        let entry = self.ledger().prepare_entry(0, &[], &request, &history[..]).unwrap();
+        assert_eq!(self.ledger().predict_outcome(0, &entry).rejection(), None);
+        self.append_entries(vec![(0, entry)], true);
+        self.ledger().get_next_sequence(0) - 1
     }
 
     /// Appends a signed block in which every depot reports `date`.
