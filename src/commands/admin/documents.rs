@@ -88,3 +88,28 @@ fn check_version(path: &Path, version: u32, max_version: u32) -> anyhow::Result<
     ensure!((1..=max_version).contains(&version), "{} has version {version}; expected {max_version}", path.display());
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use slotledger_ledger::Operation;
+
+    use super::*;
+
+    /// Only `admin submit` compares the file's catalog with the ledger's.
+    #[test]
+    #[should_panic(expected = "known bug: a signature does not cover the units and names")]
+    fn signature_on_a_text_with_another_unit_is_invalid() {
+        let operation = Operation::SetRation { item: "rice".into(), household_limit: Some(9000), period_days: None };
+        let proposal = Proposal { nonce: 0, effective_height: 0, operation };
+        let [(text, messages), (other_text, other_messages)] = ["kg", "g"].map(|unit| {
+            let mut catalog = Catalog::create_sample();
+            catalog.items[0].unit = unit.into();
+            let (text, proposals) = (describe_proposal(&proposal, &catalog), vec![proposal.clone()]);
+            let file =
+                ProposalFile { version: PROPOSAL_FILE_VERSION, chain_id: [0; 32], proposals, catalog: Some(catalog) };
+            (text, Vec::from_iter(file.get_messages()))
+        });
+        assert_ne!(text, other_text);
+        assert_ne!(messages, other_messages, "known bug: a signature does not cover the units and names");
+    }
+}

@@ -191,6 +191,23 @@ fn an_unproven_disk_votes_early_once_each_member_is_heard_or_absent() {
     }
 }
 
+/// `PEERS[2]` has a later block and is off. Heartbeats are not signed; see `journal/absent-depots.md`.
+#[test]
+#[should_panic(expected = "known bug: one false heard range permits an early vote")]
+fn a_false_heard_range_of_one_member_permits_no_vote_at_a_decided_height() {
+    let mut script = Script::new();
+    let (backup, height) = (create_legacy_disk(&script), script.get_ledger().height());
+    let [committed, other] = Script::create_siblings(&script.get_ledger());
+    assert_eq!(script.poll_finalize(&committed, 1, None), Ok(()));
+    script.host.disk = backup;
+    script.restart_into_stall();
+    report_equal_heights(&mut script, &PEERS[..2]);
+    assert_eq!(script.poll_notarize(&other, 2), INELIGIBLE);
+    deliver_heartbeat(&mut script, PEERS[0], height, DiskClaim::Unproven(0, 4));
+    script.wait_for_stall();
+    assert_eq!(script.poll_notarize(&other, 3), INELIGIBLE, "known bug: one false heard range permits an early vote");
+}
+
 #[test]
 fn a_start_on_a_backup_from_before_the_upgrade_does_not_make_the_record_evidence_for_it() {
     let mut script = Script::new();
