@@ -224,8 +224,12 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let is_live_issue = timing.occurred_on == OccurredOn::Now
             && entry.entry.as_ref().is_some_and(|it| matches!(it.decode(), Entry::Issue { .. }));
         let is_booked_before = entry.sequence < window.end_sequence;
-        // A pending entry may have been submitted before the sheet was opened, and its issue handed over after that.
-        let is_uncertain = entry.sequence < window.uncertain_end_sequence || is_pending && !is_live_issue;
+        // A sheet includes the pending entries, so it precedes those that were accepted under a greater number.
+        let is_after_sheet = (self.request.after_sequence.zip(entry.acceptance))
+            .is_some_and(|(sequence, _)| entry.get_acceptance().sequence > sequence);
+        // Any other pending entry may have been submitted before the count, and its issue handed over after that.
+        let is_uncertain =
+            entry.sequence < window.uncertain_end_sequence || is_pending && !is_live_issue && !is_after_sheet;
         let target_order = timing.target_sequence.map(|sequence| match ordering.entries.get(&sequence) {
             Some(&order) => order,
             None => Some(true),

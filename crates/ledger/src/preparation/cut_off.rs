@@ -7,7 +7,8 @@ use serde_json::json;
 use super::{
     DepotHistory, PastEntry, Preparation, PrepareError,
     history::SearchEnd,
-    wording::{describe_goods, name_goods},
+    statements::FIRST_OTHER_ID,
+    wording::{describe_entry, describe_goods, name_goods},
 };
 use crate::{
     Answer, Date, Line, Movement, MovementKind, Question, Rejection,
@@ -16,6 +17,8 @@ use crate::{
 
 /// A question offers at most this many of the times at which the ledger showed a figure.
 const MAX_READINGS: usize = 5;
+/// The number in `counted_sequences` that states that the sheet was opened on the node's previous disk.
+const PREVIOUS_DISK_ID: u64 = FIRST_OTHER_ID - 2;
 
 /// The entries that may follow a count.
 pub(super) struct Window {
@@ -56,6 +59,12 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         book_quantity: Option<u64>,
     ) -> Result<Option<Window>, PrepareError<H::Error>> {
         let next_sequence = self.ledger.get_next_sequence(self.depot);
+        if let Some(end_sequence) = self.find_previous_disk_cut_off(line)? {
+            let window =
+                self.read_window(line, Some(end_sequence), self.request.counted_on.map(|date| (date, date)))?;
+            // Any entry since may repeat a lost one, whose goods moved before the count.
+            return Ok(Some(Window { uncertain_end_sequence: next_sequence, ..window }));
+        }
         let (end_sequence, dates) = match (self.request.after_sequence, self.request.counted_on, book_quantity) {
             (Some(sequence), ..) if sequence >= next_sequence => return Err(Rejection::UnknownEntry(sequence).into()),
             (Some(sequence), counted_on, _) => (Some(sequence + 1), counted_on.map(|date| (date, date))),
@@ -67,6 +76,39 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             (None, None, None) => return Ok(None),
         };
         self.read_window(line, end_sequence, dates).map(Some)
+    }
+
+    /// Returns the sequence number of the first entry from this disk if `after_sequence` is from a sheet of the previous
+    /// one, and includes pending entries that were lost with it.
+    fn find_previous_disk_cut_off(&self, line: &Line) -> Result<Option<u64>, PrepareError<H::Error>> {
+        let foreign_end = self.history.get_foreign_end_sequence().map_err(PrepareError::History)?;
+        let Some((sequence, foreign_end)) = self.request.after_sequence.zip(foreign_end).filter(|(it, end)| it >= end)
+        else {
+            return Ok(None);
+        };
+        // A sheet that is older than the last count of its goods is superseded.
+        let last_count = self.ledger.create_executor().find_last_count(self.depot, line.item, line.lot.as_ref());
+        let min_sheet_date = self.request.counted_on.or(last_count.map(|count| count.dates.0));
+        let (mut end_sequence, mut is_disk_older) = (self.committed_ledger.get_next_sequence(self.depot), false);
+        self.visit_history(sequence.saturating_add(1), |entry| {
+            if entry.sequence < foreign_end || entry.entry.is_none() {
+                return ControlFlow::Break(());
+            }
+            let acceptance = entry.get_acceptance();
+            (end_sequence, is_disk_older) = (acceptance.sequence, Some(acceptance.date) < min_sheet_date);
+            if is_disk_older { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        match self.request.find_listed_answer(PREVIOUS_DISK_ID).or(is_disk_older.then_some(false)) {
+            Some(is_previous_disk) => Ok(is_previous_disk.then(|| end_sequence.min(sequence.saturating_add(1)))),
+            None => {
+                let text =
+                    "The storage of the depot's computer was replaced or restored. Was this count started before that?";
+                let answers = [("Yes, before that", true), ("No, after that", false)].map(|(label, answer)| {
+                    Answer::new(label, self.request.create_listed_answer(PREVIOUS_DISK_ID, answer))
+                });
+                Err(Question::new("previous_disk", text, answers).into())
+            }
+        }
     }
 
     /// Reads the entries from `end_sequence` on, or without it those that were booked on the first of `dates` or later.
@@ -192,14 +234,21 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             Some(sequence) => json!({"after_sequence": sequence}),
             None => json!({"counted_on": date}),
         };
-        let present_fields = create_fields(committed_end, self.ledger.date());
+        let present_fields = create_fields(self.ledger.get_next_sequence(self.depot), self.ledger.date());
+        let pending_entries = self.queued_entries.iter().rev().filter(|it| it.iter_movements(line).next().is_some());
+        let pending_answers = pending_entries.map(|entry| {
+            let movement = entry.iter_movements(line).next();
+            let goods = describe_goods(catalog, line.item, lot, movement.map_or(0, |it| it.quantity.unsigned_abs()));
+            let label = format!("Before {}", describe_entry(entry, movement, &goods, true));
+            Answer::new(label, create_fields(entry.get_acceptance().sequence, entry.date))
+        });
         let earlier_readings = readings.iter().filter(|reading| reading.end_sequence < committed_end);
         let earlier_answers = earlier_readings.map(|&Reading { end_sequence, dates: (_, date) }| {
             let label = format!("Before entry {end_sequence} of {}", date.format_day_and_month());
             Answer::new(label, create_fields(end_sequence, date))
         });
         let present_answer = Answer::new("After the last entry of these goods", present_fields);
-        Question::new("count_cut_off", text, [present_answer].into_iter().chain(earlier_answers))
+        Question::new("count_cut_off", text, [present_answer].into_iter().chain(pending_answers).chain(earlier_answers))
     }
 }
 

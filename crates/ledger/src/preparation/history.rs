@@ -50,6 +50,17 @@ pub trait DepotHistory {
         end_sequence: u64,
         visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
     ) -> Result<bool, Self::Error>;
+
+    /// Returns the acceptance of the queued entry at `index`, if it is recorded.
+    fn get_queued_acceptance(&self, _index: usize) -> Option<Acceptance> {
+        None
+    }
+
+    /// Returns the sequence number after the last entry that the depot sent from another disk, if it has sent any, or
+    /// 0 if that entry is in a gap. The entries that were pending on that disk are lost, and their numbers are used again.
+    fn get_foreign_end_sequence(&self) -> Result<Option<u64>, Self::Error> {
+        Ok(None)
+    }
 }
 
 /// A complete history, oldest first.

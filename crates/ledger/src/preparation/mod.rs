@@ -89,7 +89,7 @@ impl Ledger {
         let queued_entries = Vec::from_iter(queued_entries.map(|((sequence, entry), movements)| PastEntry {
             sequence,
             date: self.date(),
-            acceptance: None,
+            acceptance: history.get_queued_acceptance((sequence - self.get_next_sequence(depot)) as usize),
             has_effects: true,
             entry: Some(entry.clone()),
             movements,

@@ -219,9 +219,16 @@ fn receipt_that_is_pending_during_a_count_is_not_added_again() {
     let committed_cut_offs = list_cut_offs(&valley);
     valley.queue_request(0, create_live_movement(650));
     for cut_off in committed_cut_offs {
-        let stocks = valley.list_answered_stocks(0, &merge_fields(create_count(100_650), cut_off), "counted_entries");
-        assert_eq!(stocks, [100_650, 101_300]);
+        let count = merge_fields(create_count(100_650), cut_off);
+        if count.get("after_sequence").is_some() {
+            // The sheet was opened before the receipt was submitted.
+            assert_eq!(valley.compute_stock(0, count), 101_300);
+        } else {
+            assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [100_650, 101_300]);
+        }
     }
+    let count = merge_fields(create_count(100_650), json!({"book_quantity": 7}));
+    assert_eq!(valley.list_answered_stocks(0, &count, "count_cut_off"), [100_650, 101_300]);
     let count = merge_fields(create_count(100_650), valley.open_sheet(0));
     assert_eq!(valley.compute_stock(0, count.clone()), 100_650);
     // The node restarts, and its boot entry takes the receipt's number.
@@ -263,7 +270,7 @@ fn count_does_not_depend_on_the_predicted_outcome_of_pending_entries() {
 
     // The waybill is still pending at its sender.
     let mut valley = create_started_valley();
-    let count = merge_fields(create_count(100_500), valley.open_sheet(0));
+    let count = merge_fields(create_open_count(100_500), valley.open_sheet(0));
     valley.queue_request(0, json!({"kind": "confirm", "item": "rice", "quantity": 500, "counterparty": 1}));
     for (answer_index, expected_stock) in [(0, 100_500), (1, 101_000)] {
         let mut valley = valley.clone();

@@ -63,6 +63,10 @@ impl DepotHistory for Node {
         })?;
         Ok(is_stopped || !self.has_gap)
     }
+
+    fn get_queued_acceptance(&self, index: usize) -> Option<Acceptance> {
+        self.queue.get(index).map(|&(_, acceptance)| acceptance)
+    }
 }
 
 pub struct Valley {

@@ -1,5 +1,7 @@
 //! Questions, and the retries of answered requests.
 
+use std::fs;
+
 use serde_json::{Value, json};
 
 use super::cluster::{Cluster, get_today};
@@ -95,10 +97,8 @@ fn entry_that_is_pending_when_the_sheet_opens_precedes_the_count_after_a_restart
             "has_unbooked_documents": false,
         })
     });
-    // This count is queued before the restart, and states that the pending receipt of 30 followed it.
-    let mut pending_count = counts[1].clone();
-    pending_count["is_counted"] = false.into();
-    let reply = post_entry(&cluster.nodes[0], "diesel", pending_count, 0);
+    // This count is queued before the restart, and needs no answer about the pending receipt of 30.
+    let reply = post_entry(&cluster.nodes[0], "diesel", counts[1].clone(), 0);
     assert_eq!(reply.status, 202, "{}", reply.json);
     // The boot entry takes the number that the sheet expected for the first receipt.
     cluster.restart_first_node(|_| ());
@@ -111,4 +111,46 @@ fn entry_that_is_pending_when_the_sheet_opens_precedes_the_count_after_a_restart
     let sequence = cluster.nodes[0].send_get("/v1/entries/rice-before").json["sequence"].as_u64();
     assert!(sequence > counts[0]["after_sequence"].as_u64(), "{sequence:?}");
     assert_eq!(items.map(|item| cluster.get_stock(item)), opening_stocks.map(|stock| stock + 528));
+}
+
+#[test]
+fn sheet_whose_pending_entries_were_lost_with_the_disk_asks_and_keeps_the_later_entries() {
+    let mut cluster = Cluster::start(get_today());
+    let opening_stock = cluster.get_stock("rice");
+    let create_receipt =
+        |quantity| json!({"kind": "receive", "item": "rice", "quantity": quantity, "occurred_on": "now"});
+    let open_sheet = |cluster: &Cluster, quantity| {
+        let sheet = cluster.nodes[0].send_get("/v1/stocktake?allow_stale=true").json;
+        json!({
+            "kind": "count", "item": "rice", "quantity": quantity, "after_sequence": sheet["after_sequence"],
+            "counted_on": sheet["date"], "has_unbooked_documents": false,
+        })
+    };
+    cluster.nodes.drain(1..).for_each(RunningNode::stop_node);
+    for id in ["a", "b", "c"] {
+        assert_eq!(post_entry(&cluster.nodes[0], id, create_receipt(100), 0).status, 202);
+    }
+    let mut count = open_sheet(&cluster, opening_stock + 298);
+    cluster.restart_first_node(|config| fs::remove_dir_all(&config.data_dir).unwrap());
+    cluster.nodes.extend(cluster.configs[1..].iter().map(RunningNode::start));
+    cluster.nodes[0].wait_until_ready();
+    // These receipts follow the count, and take the numbers of the lost ones.
+    for id in ["d", "e", "f"] {
+        assert_eq!(post_entry(&cluster.nodes[0], id, create_receipt(7), 180).json["outcome"], "applied");
+    }
+    let answer_question = |count: &mut Value, id, code, index: usize| {
+        let question = post_entry(&cluster.nodes[0], id, count.clone(), 180).json["question"].take();
+        assert_eq!(question["code"], code);
+        count.as_object_mut().unwrap().extend(question["answers"][index]["fields"].as_object().unwrap().clone());
+    };
+    answer_question(&mut count, "old", "previous_disk", 0);
+    answer_question(&mut count, "old", "counted_entries", 1);
+    assert_eq!(post_entry(&cluster.nodes[0], "old", count, 180).json["outcome"], "applied");
+    assert_eq!(cluster.get_stock("rice"), opening_stock + 298 + 21);
+
+    let mut count = open_sheet(&cluster, 900);
+    assert_eq!(post_entry(&cluster.nodes[0], "g", create_receipt(5), 180).json["outcome"], "applied");
+    answer_question(&mut count, "new", "previous_disk", 1);
+    assert_eq!(post_entry(&cluster.nodes[0], "new", count, 180).json["outcome"], "applied");
+    assert_eq!(cluster.get_stock("rice"), 905);
 }

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use slotledger_ledger::{DepotHistory, EncodedEntry, PastEntry, PrepareError};
+use slotledger_ledger::{Acceptance, DepotHistory, EncodedEntry, PastEntry, PrepareError};
 
 use super::attempt::{Context, Draft};
 use crate::refusal::{AdmissionError, Refusal};
@@ -37,5 +37,13 @@ impl<S: Store> DepotHistory for Context<'_, S> {
         }
         self.store
             .visit_entries(self.series_entries.first().map_or(end_sequence, |it| it.sequence.min(end_sequence)), visit)
+    }
+
+    fn get_queued_acceptance(&self, index: usize) -> Option<Acceptance> {
+        self.queued_submissions.get(index)?.context.acceptance
+    }
+
+    fn get_foreign_end_sequence(&self) -> Result<Option<u64>, S::Error> {
+        self.store.get_foreign_end_sequence()
     }
 }

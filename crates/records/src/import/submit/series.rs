@@ -147,10 +147,13 @@ fn is_about_returned_load(step: &Step, question: &Question) -> bool {
 
 /// Adds to `request` what `answers` say to `question`. Returns whether that changed it.
 fn add_answer(request: &mut EntryRequest, question: &Question, step: &Step, answers: &Answers) -> bool {
-    let is_about_count = question.code == "newer_count";
-    if is_about_count || is_about_returned_load(step, question) {
+    let listed_answer = match question.code.as_str() {
+        "newer_count" => Some(answers.is_newer_count),
+        "previous_disk" => Some(answers.is_previous_disk),
+        _ => is_about_returned_load(step, question).then_some(answers.is_counted_by_receiver),
+    };
+    if let Some(is_true) = listed_answer {
         // The first answer is yes, and each names the count or the load among the entries of earlier answers.
-        let is_true = if is_about_count { answers.is_newer_count } else { answers.is_counted_by_receiver };
         let answer = is_true.and_then(|is_true| question.answers.get(usize::from(!is_true)));
         let read_list = |name| serde_json::from_value::<Vec<u64>>(answer?.fields.get(name)?.clone()).ok();
         let old_request = request.clone();
@@ -203,6 +206,7 @@ fn merge_questions(questions: &[(&Step, Question)]) -> Option<Question> {
         "newer_count" => {
             ("is_newer_count", format!("These goods have another count:{}", list_texts(&|it| it.code == first.code)))
         }
+        "previous_disk" => ("is_previous_disk", first.text.clone()),
         _ => return Some(first.clone()),
     };
     let answers = [("Yes", true), ("No", false)];
