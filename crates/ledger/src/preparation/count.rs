@@ -69,7 +69,8 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             }
         }
         if let Some(window) = &window {
-            for entry in window.entries.iter().chain(&self.queued_entries) {
+            let awaited_issues = self.list_awaited_issues(line, window.end_sequence)?;
+            for entry in awaited_issues.iter().chain(&window.entries).chain(&self.queued_entries) {
                 self.order_entry(line, entry, window, has_unbooked_documents, &mut ordering)?;
             }
         }

@@ -111,6 +111,27 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         }
     }
 
+    /// Returns the committed issues of `line` below `end_sequence` that awaited their verdict when the sheet was opened,
+    /// oldest first. Their goods may have been handed over after the count.
+    pub(super) fn list_awaited_issues(
+        &self,
+        line: &Line,
+        end_sequence: u64,
+    ) -> Result<Vec<PastEntry>, PrepareError<H::Error>> {
+        let first_sequence = self.request.after_sequence.and_then(|it| self.history.get_first_pending_sequence(it));
+        let (Some(first_sequence), mut issues) = (first_sequence, Vec::new()) else { return Ok(Vec::new()) };
+        self.visit_history(end_sequence, |entry| {
+            if entry.sequence < first_sequence {
+                return ControlFlow::Break(());
+            }
+            if entry.iter_movements(line).any(|it| it.kind == MovementKind::Issue && !it.is_reversal) {
+                issues.insert(0, entry);
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok(issues)
+    }
+
     /// Reads the entries from `end_sequence` on, or without it those that were booked on the first of `dates` or later.
     fn read_window(
         &self,

@@ -56,6 +56,11 @@ pub trait DepotHistory {
         None
     }
 
+    /// Returns the first sequence number that was not committed when the sheet with `after_sequence` was opened, if known.
+    fn get_first_pending_sequence(&self, _after_sequence: u64) -> Option<u64> {
+        None
+    }
+
     /// Returns the sequence number after the last entry that the depot sent from another disk, if it has sent any, or
     /// 0 if that entry is in a gap. The entries that were pending on that disk are lost, and their numbers are used again.
     fn get_foreign_end_sequence(&self) -> Result<Option<u64>, Self::Error> {

@@ -22,8 +22,8 @@ pub(super) async fn get_stocktake(
 ) -> Result<ReadReply<Stocktake>, Problem> {
     query_snapshot(&shared, |view, reader| {
         let (snapshot, depot) = (readable.read_shared_state(&shared, view)?, shared.config.index);
-        let replica = shared.replica.lock();
-        let (series, after_sequence) = (replica.start_series(view, reader)?, replica.get_last_sequence(view, reader)?);
+        let mut replica = shared.replica.lock();
+        let (series, after_sequence) = (replica.start_series(view, reader)?, replica.open_sheet(view, reader)?);
         let date = match view.get_stale_reason() {
             Some(_) => snapshot.date,
             None => replica.calendar.get_today(&view.ledger, read_clock(&shared)).map_err(Problem::from)?,

@@ -113,19 +113,75 @@ fn entry_that_is_pending_when_the_sheet_opens_precedes_the_count_after_a_restart
     assert_eq!(items.map(|item| cluster.get_stock(item)), opening_stocks.map(|stock| stock + 528));
 }
 
+/// Opens a sheet at node 0, and returns its count of `quantity` of rice.
+fn open_sheet(cluster: &Cluster, quantity: u64) -> Value {
+    let sheet = cluster.nodes[0].send_get("/v1/stocktake?allow_stale=true").json;
+    json!({
+        "kind": "count", "item": "rice", "quantity": quantity, "after_sequence": sheet["after_sequence"],
+        "counted_on": sheet["date"], "has_unbooked_documents": false,
+    })
+}
+
+/// Counts 900 kg of rice, including the 60 kg of a pending issue that are handed over later. Returns the stock.
+fn count_goods_of_pending_issue(is_restarted: bool) -> u64 {
+    let mut cluster = Cluster::start(get_today());
+    cluster.nodes.drain(2..).for_each(RunningNode::stop_node);
+    let issue = json!({"kind": "issue", "item": "rice", "quantity": 60, "recipient": "clinic-1"});
+    assert_eq!(post_entry(&cluster.nodes[0], "issue", issue.clone(), 0).status, 202);
+    let mut count = open_sheet(&cluster, 900);
+    if is_restarted {
+        cluster.restart_first_node(|_| ());
+    }
+    cluster.nodes.extend(cluster.configs[2..].iter().map(RunningNode::start));
+    cluster.nodes[0].wait_until_ready();
+    assert_eq!(post_entry(&cluster.nodes[0], "issue", issue, 180).json["outcome"], "applied");
+    if post_entry(&cluster.nodes[0], "count", count.clone(), 180).json["question"]["code"] == "counted_entries" {
+        count["is_counted"] = false.into();
+    }
+    assert_eq!(post_entry(&cluster.nodes[0], "count", count, 180).json["outcome"], "applied");
+    cluster.get_stock("rice")
+}
+
+#[test]
+fn count_asks_about_an_issue_that_was_pending_when_its_sheet_opened() {
+    assert_eq!(count_goods_of_pending_issue(false), 840);
+}
+
+#[test]
+#[should_panic(expected = "known bug: issue_pending_at_sheet_after_restart")]
+fn count_asks_about_an_issue_that_was_pending_when_its_sheet_opened_after_a_restart() {
+    assert_eq!(count_goods_of_pending_issue(true), 840, "known bug: issue_pending_at_sheet_after_restart");
+}
+
+#[test]
+#[should_panic(expected = "known bug: sheet_after_recent_disk_copy")]
+fn sheet_keeps_later_entries_if_an_old_disk_lacks_only_pending_entries() {
+    let mut cluster = Cluster::start(get_today());
+    let receipt = json!({"kind": "receive", "item": "rice", "quantity": 7, "occurred_on": "now"});
+    assert_eq!(post_entry(&cluster.nodes[0], "first", receipt.clone(), 180).json["outcome"], "applied");
+    cluster.nodes.drain(1..).for_each(RunningNode::stop_node);
+    let paths = fs::read_dir(&cluster.configs[0].data_dir).unwrap().map(|entry| entry.unwrap().path());
+    let files = Vec::from_iter(paths.filter_map(|path| Some((fs::read(&path).ok()?, path))));
+    for id in ["a", "b", "c"] {
+        assert_eq!(post_entry(&cluster.nodes[0], id, receipt.clone(), 0).status, 202);
+    }
+    let count = open_sheet(&cluster, 900);
+    cluster.restart_first_node(|_| files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap()));
+    cluster.nodes.extend(cluster.configs[1..].iter().map(RunningNode::start));
+    cluster.nodes[0].wait_until_ready();
+    for id in ["d", "e", "f"] {
+        assert_eq!(post_entry(&cluster.nodes[0], id, receipt.clone(), 180).json["outcome"], "applied");
+    }
+    let is_asked = post_entry(&cluster.nodes[0], "count", count, 180).json["question"]["code"] == "previous_disk";
+    assert!(is_asked || cluster.get_stock("rice") == 921, "known bug: sheet_after_recent_disk_copy");
+}
+
 #[test]
 fn sheet_whose_pending_entries_were_lost_with_the_disk_asks_and_keeps_the_later_entries() {
     let mut cluster = Cluster::start(get_today());
     let opening_stock = cluster.get_stock("rice");
     let create_receipt =
         |quantity| json!({"kind": "receive", "item": "rice", "quantity": quantity, "occurred_on": "now"});
-    let open_sheet = |cluster: &Cluster, quantity| {
-        let sheet = cluster.nodes[0].send_get("/v1/stocktake?allow_stale=true").json;
-        json!({
-            "kind": "count", "item": "rice", "quantity": quantity, "after_sequence": sheet["after_sequence"],
-            "counted_on": sheet["date"], "has_unbooked_documents": false,
-        })
-    };
     cluster.nodes.drain(1..).for_each(RunningNode::stop_node);
     for id in ["a", "b", "c"] {
         assert_eq!(post_entry(&cluster.nodes[0], id, create_receipt(100), 0).status, 202);

@@ -1,5 +1,7 @@
 //! What a client sends, and the state against which it is checked.
 
+use std::ops::RangeInclusive;
+
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{DistinctFrom, RepetitionCheck, Role};
 use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger, PastEntry};
@@ -91,13 +93,24 @@ pub(super) struct Context<'a, S> {
     pub queued_submissions: &'a [Submission],
     /// The entries that have led from the ledger of `view` to `ledger`, oldest first.
     pub series_entries: &'a [PastEntry],
+    /// The sequence numbers that were pending when each recent sheet was opened, oldest sheet first.
+    pub pending_sheets: &'a [RangeInclusive<u64>],
     pub clock: HostClock,
 }
 
 impl<'a, S> Context<'a, S> {
     /// Returns the context of a draft that follows `queued_submissions`.
     pub fn new(view: &'a View, store: &'a S, queued_submissions: &'a [Submission], clock: HostClock) -> Self {
-        Self { view, store, depot: view.depot, ledger: &view.ledger, queued_submissions, series_entries: &[], clock }
+        Self {
+            view,
+            store,
+            depot: view.depot,
+            ledger: &view.ledger,
+            queued_submissions,
+            series_entries: &[],
+            pending_sheets: &[],
+            clock,
+        }
     }
 
     pub fn list_queued_entries(&self) -> Vec<EncodedEntry> {

@@ -43,6 +43,10 @@ impl<S: Store> DepotHistory for Context<'_, S> {
         self.queued_submissions.get(index)?.context.acceptance
     }
 
+    fn get_first_pending_sequence(&self, after_sequence: u64) -> Option<u64> {
+        self.pending_sheets.iter().find(|sequences| *sequences.end() == after_sequence).map(|it| *it.start())
+    }
+
     fn get_foreign_end_sequence(&self) -> Result<Option<u64>, S::Error> {
         self.store.get_foreign_end_sequence()
     }

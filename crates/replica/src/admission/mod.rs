@@ -28,6 +28,9 @@ use crate::replica::Replica;
 use crate::store::Store;
 use crate::view::{StaleReason, View};
 
+/// Bounds the memory for sheets that were opened with pending entries.
+const MAX_PENDING_SHEETS: usize = 4_096;
+
 impl Replica {
     /// Returns the submission with `attempt`'s id. If there is none, creates one and passes it to `submit`.
     pub fn admit_request<S: Store>(
@@ -118,6 +121,17 @@ impl Replica {
         Ok((view.ledger.get_next_sequence(view.depot) + queued_count).checked_sub(1))
     }
 
+    /// Returns the `after_sequence` of a sheet that is opened now, and remembers which entries are pending.
+    pub fn open_sheet<S: Store>(&mut self, view: &View, store: &S) -> Result<Option<u64>, S::Error> {
+        let after_sequence = self.get_last_sequence(view, store)?;
+        let sequences = after_sequence.map(|sequence| view.ledger.get_next_sequence(view.depot)..=sequence);
+        if let Some(sequences) = sequences.filter(|it| !it.is_empty() && !self.pending_sheets.contains(it)) {
+            self.pending_sheets.drain(..self.pending_sheets.len().saturating_sub(MAX_PENDING_SHEETS - 1));
+            self.pending_sheets.push(sequences);
+        }
+        Ok(after_sequence)
+    }
+
     /// Returns the series that starts after the depot's queued entries.
     pub fn start_series<S: Store>(&self, view: &View, store: &S) -> Result<Series, S::Error> {
         Ok(Series::new(view, &self.queue.list_queued_submissions(store)?))
@@ -157,6 +171,7 @@ impl Replica {
         if view.get_stale_reason().is_none() {
             self.calendar.check_entry(&view.ledger, depot, &content, date_answer, clock)?;
         }
+        let context = &Context { pending_sheets: &self.pending_sheets, ..*context };
         let entry = ledger.attribute_entry(depot, &counts::prepare_entry(context, draft)?, &draft.submitted_by);
         let expected_lots = draft.request.expected_lots.as_deref().unwrap_or_default();
         (ledger.check_expected_lots(depot, &context.list_queued_entries(), &entry, expected_lots))
