@@ -24,6 +24,22 @@ fn start_cluster(directory: &Path, extra_arguments: &[&str]) -> (BackgroundProce
 }
 
 #[test]
+fn doubt_about_the_date_becomes_an_alarm_on_a_scaled_clock() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    let (_process, manifest) = start_cluster(directory, &["--nodes", "4", "--loss", "0", "--time-scale", "4"]);
+    let node = &manifest.nodes[0];
+    let client = Client::new(&node.url, &node.token).unwrap();
+    commit_entry(&client, "a", &json!({"kind": "issue", "item": "rice", "quantity": 5, "household": 17}));
+    let date = client.get_status().unwrap().date.add_days(9).to_string();
+    let arguments = ["date", "set", &date, "--url", &node.url, "--token", &node.token];
+    expect_success(create_command(directory).args(arguments).output().unwrap());
+    wait_until("the alarm says that entries must wait", || {
+        json!(client.get_status().ok()?).to_string().contains("depend on the date must wait").then_some(())
+    });
+}
+
+#[test]
 fn cluster_up_describes_its_nodes_stops_them_and_resumes_its_ledger() {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path();

@@ -120,7 +120,8 @@ impl Shared {
             let trigger = get_trigger(&views.borrow());
             self.review_state()?;
             let change = views.wait_for(|view| get_trigger(view) != trigger);
-            let _ = tokio::time::timeout(Duration::from_micros(REVIEW_INTERVAL_US as u64), change).await;
+            let timeout = self.driver.get_wall_duration(REVIEW_INTERVAL_US).unwrap_or(BOOT_CHECK_INTERVAL);
+            let _ = tokio::time::timeout(timeout, change).await;
         }
     }
 
