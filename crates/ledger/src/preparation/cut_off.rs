@@ -18,7 +18,7 @@ use crate::{
 /// A question offers at most this many of the times at which the ledger showed a figure.
 const MAX_READINGS: usize = 5;
 /// The number in `counted_sequences` that states that the sheet was opened on the node's previous disk.
-const PREVIOUS_DISK_ID: u64 = FIRST_OTHER_ID - 2;
+pub const PREVIOUS_DISK_ID: u64 = FIRST_OTHER_ID - 2;
 
 /// The entries that may follow a count.
 pub(super) struct Window {

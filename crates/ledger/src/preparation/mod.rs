@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 
 use slotledger_crypto::NodeIndex;
 
+pub use self::cut_off::PREVIOUS_DISK_ID;
 pub use self::history::{Acceptance, DepotHistory, PastEntry};
 use crate::{
     EncodeError, EncodedEntry, Entry, EntryRequest, Ledger, Movement, MovementKind, OccurredOn, Question, Rejection,

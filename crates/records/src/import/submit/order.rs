@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use slotledger_ledger::{Date, EntryKind, EntryRequest, OccurredOn};
+use slotledger_ledger::{Date, EntryKind, EntryRequest, OccurredOn, PREVIOUS_DISK_ID};
 
 use crate::import::{
     answers::{Answers, CountedAt},
@@ -57,6 +57,10 @@ impl StatedRequest {
         };
         let mut request = self.request.clone();
         request.after_sequence = request.after_sequence.or(list_sequences(&self.last_entries)?.into_iter().max());
+        if request.after_sequence != self.request.after_sequence {
+            // This cut-off is from the node's current entries, and not from a sheet.
+            request.uncounted_sequences.get_or_insert_default().push(PREVIOUS_DISK_ID);
+        }
         if self.count_listed_entries() > 0 {
             request.counted_sequences.get_or_insert_default().extend(list_sequences(&self.counted_entries)?);
             request.uncounted_sequences.get_or_insert_default().extend(list_sequences(&self.uncounted_entries)?);
