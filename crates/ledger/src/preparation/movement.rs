@@ -140,11 +140,30 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
 
     fn get_wording(&self, document: &Document) -> Wording<'static> {
         let is_increase = document.undecided_goods.iter().any(|undecided| undecided.quantity > 0);
+        // Such a count may have been taken before the target was booked, and has then kept the target's movements.
+        let has_unknown_cut_off = document.timing.target_sequence.is_some()
+            && document.undecided_goods.iter().any(|it| matches!(it.count.origin, CountOrigin::EarlierRules { .. }));
         match self.entry {
             Entry::Return { counterparty: Some(_), .. } => Wording {
                 code: "counted_load",
                 text: "This load may have been here during a count. Did that count include the load?",
                 labels: ["Yes, the load was counted", "No, it was not counted"],
+            },
+            _ if has_unknown_cut_off && is_increase => Wording {
+                code: "counted_reversal",
+                text: "When these goods were counted, were they already booked out, and yet here?",
+                labels: [
+                    "Yes, they were booked out, but never left or were back by then",
+                    "No, they were booked out after the counting, were away, or will be booked out again",
+                ],
+            },
+            _ if has_unknown_cut_off => Wording {
+                code: "counted_reversal",
+                text: "When these goods were counted, were they already booked in, and yet missing?",
+                labels: [
+                    "Yes, they were booked in, but never came or had left by then",
+                    "No, they were booked in after the counting, or were here and were counted",
+                ],
             },
             _ if document.timing.target_sequence.is_some() && is_increase => Wording {
                 code: "counted_reversal",

@@ -231,3 +231,18 @@ fn reversal_that_ignores_later_counts_needs_rule_version_3() {
     valley.apply_request(0, create_old_count(99_949));
     assert_eq!(valley.compute_stock(0, valley.add_answer(0, create_reverse(0), "counted_reversal", 1)), 99_999);
 }
+
+#[test]
+fn reversal_without_history_offers_that_its_target_was_booked_after_the_counting() {
+    for (rule_version, change) in [1, 2, 3].into_iter().flat_map(|it| [(it, -70), (it, 70)]) {
+        // The store holds 99,960 kg throughout, and the mistake is booked between the counting and the count.
+        let mut valley = Valley::with_rule_version(rule_version);
+        let mistake = valley.apply_unprepared(0, create_movement(change));
+        valley.apply_unprepared(0, merge_fields(create_old_count(99_960), json!({"book_quantity": 100_000})));
+        upgrade_rules(&mut valley);
+        valley.lose_history(0);
+        let answers = valley.get_question(0, &create_reverse(mistake), "counted_reversal").answers;
+        let answer = answers.iter().find(|answer| answer.label.contains("after the counting")).unwrap();
+        assert_eq!(valley.compute_stock(0, merge_fields(create_reverse(mistake), &answer.fields)), 99_960);
+    }
+}
