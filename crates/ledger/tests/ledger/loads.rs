@@ -201,3 +201,16 @@ fn tries_with_and_without_an_answer_have_one_content() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: a load that a departed receiver has counted cannot be returned")]
+fn sender_takes_back_a_load_that_a_departed_receiver_has_counted() {
+    let mut valley = create_valley();
+    valley.apply_request(0, create_open_count(100_500));
+    valley.fixture.suspend_depots(&[0]).unwrap();
+    let request = valley.add_answer(1, json!({"kind": "return", "waybill": 0}), "counted_by_receiver", 0);
+    assert!(
+        valley.prepare_entry(1, &request).is_ok(),
+        "known bug: a load that a departed receiver has counted cannot be returned"
+    );
+}
