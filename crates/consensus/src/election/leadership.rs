@@ -123,7 +123,7 @@ impl Leadership {
         self.is_rugged = is_rugged;
     }
 
-    /// Returns the highest pace that the terrain allows. A leader may always keep the pace that a quorum has granted.
+    /// Returns the highest pace that the terrain allows (rule L9). A leader may always keep the pace that a quorum has granted.
     fn get_pace_limit(&self) -> Pace {
         match self.is_rugged {
             true => Pace::new(u16::MAX, &self.timing),

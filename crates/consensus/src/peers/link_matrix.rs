@@ -169,7 +169,7 @@ impl LinkMatrix {
         2 * classes.iter().filter(|&&class| class == LinkClass::Dead).count() > classes.len()
     }
 
-    /// Returns whether `margin` times this node's connectivity is clearly below what most of `members` publish (rule L9).
+    /// Returns whether `margin` times this node's connectivity is clearly below what most of `members` publish (rule L10).
     pub fn is_poorly_connected(&self, members: NodeSet, margin: f32) -> bool {
         let rows = members.iter().filter_map(|node| self.find_row(node));
         let mut values = Vec::from_iter(rows.map(|row| row.compute_connectivity(members)));
@@ -179,7 +179,7 @@ impl LinkMatrix {
                 < MIN_LEADER_CONNECTIVITY * values[values.len() * 3 / 5]
     }
 
-    /// Returns whether so many links are dead that rounds are long, and a leader's position matters (rules L8 and L9).
+    /// Returns whether so many links are dead that rounds are long, and a leader's position matters (rules L9 and L10).
     pub fn is_rugged(&self) -> bool {
         self.dead_share >= RUGGED_DEAD_SHARE || self.has_many_dead_links
     }
@@ -190,7 +190,7 @@ impl LinkMatrix {
     }
 
     /// Estimates the share of dead links among `members`, without the `faulty_count` nodes that have the most. So many
-    /// nodes cannot raise it much, whether they fail, hide their frames or publish false rows (rule L8).
+    /// nodes cannot raise it much, whether they fail, hide their frames or publish false rows (rule L9).
     pub(super) fn update_dead_share(&mut self, members: NodeSet, faulty_count: usize) {
         // The node never hears itself.
         self.has_many_dead_links =

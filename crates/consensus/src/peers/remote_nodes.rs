@@ -1,4 +1,4 @@
-//! Finds the nodes that need a backbone, and rates the gateways by what those nodes have got through (rule D7).
+//! Finds the nodes that need a backbone, and rates the gateways by what those nodes have got through (rules D7 and D8).
 
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 use slotledger_ledger::Committee;

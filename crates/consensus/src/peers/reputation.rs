@@ -1,4 +1,4 @@
-//! How reliably one peer votes and relays, and how far its reports are believed (rules B4 and D7).
+//! How reliably one peer votes and relays, and how far its reports are believed (rules B4, D5 and D8).
 
 use crate::timing::Slot;
 

@@ -1,4 +1,4 @@
-//! Decides whether this node is fit to lead (rules L4, L6 and L9).
+//! Decides whether this node is fit to lead (rules L4, L6 and L10).
 
 use crate::election::lottery::PERIOD_SLOTS;
 use crate::election::vacancy::Vacancy;
