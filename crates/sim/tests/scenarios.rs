@@ -14,8 +14,8 @@ const SEED: u64 = 1;
 /// entries, and the longest wait from acceptance in seconds. journal/ordinary-faults.md has the distributions.
 const LATE_LIMITS: [(&str, f64, f64); 16] = [
     ("babble_aimed", 2.0, 70.0),
-    ("babble_periodic", 60.0, 180.0),
-    ("counter_capacity", 100.0, 120.0),
+    ("babble_periodic", 10.0, 180.0),
+    ("counter_capacity", 10.0, 120.0),
     ("counter_mixed", 2.0, 80.0),
     ("covert", 15.0, 150.0),
     ("eclipse", 10.0, 120.0),
