@@ -309,3 +309,14 @@ fn search_finds_a_recent_figure_behind_any_number_of_entries() {
     }
     assert_eq!(valley.compute_stock(0, create_book_count(40_000, 40_005)), 39_975);
 }
+
+#[test]
+#[should_panic(expected = "known bug: a book quantity hides a pending entry")]
+fn book_quantity_asks_about_an_entry_that_was_pending_when_it_was_read() {
+    let mut valley = Valley::new();
+    valley.queue_request(0, merge_fields(create_movement(340), json!({"occurred_on": "now"})));
+    let count = merge_fields(create_count(100_333), json!({"book_quantity": valley.get_rice(0)}));
+    valley.commit_queue(0);
+    let stock = valley.prepare_entry(0, &count).is_ok().then(|| valley.compute_stock(0, count));
+    assert!(stock.is_none_or(|stock| stock == 100_333), "known bug: a book quantity hides a pending entry: {stock:?}");
+}

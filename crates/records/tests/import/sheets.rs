@@ -106,3 +106,25 @@ fn a_date_in_an_earlier_period_corrects_an_issue_once() {
         node.assert_booked(file, options, &["late_issue rice 5 household=17 issued_on=2027-01-20"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: a correction of the date is booked as the next sheet")]
+fn a_correction_of_the_date_and_a_quantity_is_not_booked_beside_the_original() {
+    let mut node = Node::with_file("date,kind,item,qty\n2027-02-08,receive,rice,100\n2027-02-08,receive,diesel,300\n");
+    let result =
+        node.import_file("date,kind,item,qty\n2027-02-09,receive,rice,100\n2027-02-09,receive,diesel,340\n", "");
+    assert!(
+        result.is_err() || node.get_change("rice") == 100,
+        "known bug: a correction of the date is booked as the next sheet"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug: an equal second sheet is dropped")]
+fn a_second_truck_with_equal_fields_is_not_taken_for_the_first() {
+    let create_file = |driver: &str| format!("date,kind,item,qty,driver\n2027-02-08,receive,rice,200,{driver}\n");
+    let mut node = Node::new();
+    node.assert_booked(&create_file("Amina"), "--ignore-other-columns", &["receive rice 200"]);
+    let result = node.import_file(&create_file("Joseph"), "--ignore-other-columns");
+    assert!(result.is_err() || node.get_change("rice") == 400, "known bug: an equal second sheet is dropped");
+}
