@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use slotledger_crypto::{Digest, NodeIndex};
 
 use crate::{
-    Beneficiary, Block, Card, EncodedEntry, Entry, FlagTarget, Header, REGISTER_INDEX_BASE,
+    Block, Card, EncodedEntry, Header, REGISTER_INDEX_BASE,
     card::get_register_index,
     compact::ByteString,
     hash_outcomes,
@@ -259,13 +259,7 @@ fn hash_card_leaf(entry_salt: &[u8], index: usize, card: Card) -> Digest {
 
 /// Returns the index of each entry that names its card by register index, with that register index.
 fn list_register_indexes(block: &Block) -> Vec<(usize, u32)> {
-    let find_register_index = |entry: &EncodedEntry| match entry.decode() {
-        Entry::Issue { beneficiary: Beneficiary::Household(card), .. }
-        | Entry::LateIssue { beneficiary: Beneficiary::Household(card), .. }
-        | Entry::ReplaceCard { old_card: card, .. }
-        | Entry::Flag(FlagTarget::Card(card)) => get_register_index(card),
-        _ => None,
-    };
+    let find_register_index = |entry: &EncodedEntry| get_register_index(entry.decode().get_card()?);
     let entries = block.iter_entries().enumerate();
     entries.filter_map(|(index, (_, entry))| Some((index, find_register_index(entry)?))).collect()
 }

@@ -275,19 +275,89 @@ pub enum Entry {
 impl Entry {
     /// Returns the earliest rule version that has this entry.
     pub(crate) fn get_rule_version(&self) -> u32 {
-        match self {
+        let get_card_version = |card: Card| if card.is_released() { 1 } else { 2 };
+        match *self {
             Self::DateAbstention | Self::ElapsedDay { .. } => 4,
-            Self::CorrectedCalendar { .. } => 3,
-            _ if self.ignores_later_counts() => 3,
-            _ if self.is_released() => 1,
-            _ => 2,
+            Self::CorrectedCalendar { .. }
+            | Self::Count { ignores_later_counts: true, .. }
+            | Self::Reverse { ignores_later_counts: true, .. }
+            | Self::Return { ignores_later_counts: true, .. } => 3,
+            Self::LateIssue { .. }
+            | Self::Convoy { .. }
+            | Self::ConfirmLines { .. }
+            | Self::Return { .. }
+            | Self::Flag(_)
+            | Self::CorrectExpiry { .. } => 2,
+            Self::Issue { beneficiary: Beneficiary::Household(card), .. } => get_card_version(Card::Number(card)),
+            Self::ReplaceCard { old_card, new_card } => {
+                get_card_version(Card::Number(old_card)).max(get_card_version(new_card))
+            }
+            Self::Issue { beneficiary: Beneficiary::Recipient(_), .. }
+            | Self::Receive { .. }
+            | Self::Transfer { .. }
+            | Self::Confirm { .. }
+            | Self::WriteOff { .. }
+            | Self::Count { .. }
+            | Self::Reverse { .. }
+            | Self::Calendar { .. }
+            | Self::Boot { .. }
+            | Self::Admin(_) => 1,
         }
     }
 
-    /// Returns whether the entry can change its depot's stock. Only such an entry takes [`Facts`].
-    pub(crate) fn moves_stock(&self) -> bool {
-        matches!(self, Self::Reverse { .. } | Self::Return { .. } | Self::ConfirmLines { .. })
-            || !self.get_lines().is_empty()
+    /// Returns whether the entry can change its depot's stock. Only such an entry takes stated facts.
+    pub fn moves_stock(&self) -> bool {
+        match self {
+            Self::Receive { .. }
+            | Self::Issue { .. }
+            | Self::LateIssue { .. }
+            | Self::Transfer { .. }
+            | Self::Convoy { .. }
+            | Self::Confirm { .. }
+            | Self::ConfirmLines { .. }
+            | Self::Return { .. }
+            | Self::WriteOff { .. }
+            | Self::Count { .. }
+            | Self::Reverse { .. } => true,
+            Self::ReplaceCard { .. }
+            | Self::Flag(_)
+            | Self::CorrectExpiry { .. }
+            | Self::Admin(_)
+            | Self::Calendar { .. }
+            | Self::DateAbstention
+            | Self::ElapsedDay { .. }
+            | Self::CorrectedCalendar { .. }
+            | Self::Boot { .. } => false,
+        }
+    }
+
+    /// Returns the card that the entry looks up.
+    pub(crate) fn get_card(&self) -> Option<CardNumber> {
+        match *self {
+            Self::Issue { beneficiary: Beneficiary::Household(card), .. }
+            | Self::LateIssue { beneficiary: Beneficiary::Household(card), .. }
+            | Self::ReplaceCard { old_card: card, .. }
+            | Self::Flag(FlagTarget::Card(card)) => Some(card),
+            Self::Issue { beneficiary: Beneficiary::Recipient(_), .. }
+            | Self::LateIssue { beneficiary: Beneficiary::Recipient(_), .. }
+            | Self::Flag(FlagTarget::Entry(_))
+            | Self::Receive { .. }
+            | Self::Transfer { .. }
+            | Self::Convoy { .. }
+            | Self::Confirm { .. }
+            | Self::ConfirmLines { .. }
+            | Self::Return { .. }
+            | Self::WriteOff { .. }
+            | Self::Count { .. }
+            | Self::Reverse { .. }
+            | Self::CorrectExpiry { .. }
+            | Self::Admin(_)
+            | Self::Calendar { .. }
+            | Self::DateAbstention
+            | Self::ElapsedDay { .. }
+            | Self::CorrectedCalendar { .. }
+            | Self::Boot { .. } => None,
+        }
     }
 
     /// Returns the goods that the entry names.
@@ -325,32 +395,12 @@ impl Entry {
         )
     }
 
-    fn is_released(&self) -> bool {
-        match *self {
-            Self::Issue { beneficiary: Beneficiary::Household(card), .. } => Card::Number(card).is_released(),
-            Self::ReplaceCard { old_card, new_card } => Card::Number(old_card).is_released() && new_card.is_released(),
-            Self::LateIssue { .. }
-            | Self::Convoy { .. }
-            | Self::ConfirmLines { .. }
-            | Self::Return { .. }
-            | Self::Flag(_)
-            | Self::CorrectExpiry { .. } => false,
-            _ => true,
-        }
-    }
-
     /// Returns whether a node generates entries of this kind by itself, without a client's request.
     pub fn is_system(&self) -> bool {
         match self {
             Self::Admin(fragment) => fragment.get_announced_rule_version().is_some(),
             _ => self.is_date_report() || matches!(self, Self::Boot { .. }),
         }
-    }
-
-    /// Returns whether the entry is a depot's own record of goods that have moved or were counted, or takes one back.
-    pub fn may_move_stock(&self) -> bool {
-        !self.is_system()
-            && !matches!(self, Self::Admin(_) | Self::Flag(_) | Self::ReplaceCard { .. } | Self::CorrectExpiry { .. })
     }
 
     /// Returns whether the entry tells what its depot knows of the date.

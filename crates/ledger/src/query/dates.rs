@@ -16,7 +16,8 @@ impl Ledger {
         if passed_dates.is_empty() {
             return false;
         }
-        if entry.get_occurred_on().is_some_and(|date| date > passed_dates.start) {
+        // On the earlier date, the entry's own would lie in the future.
+        if entry.get_occurred_on() > Some(passed_dates.start) {
             return true;
         }
         let [first_height, last_height] = [passed_dates.start, passed_dates.end].map(Proposal::encode_effective_date);
@@ -51,7 +52,17 @@ impl Ledger {
             // The date of a count decides which dated entries it includes.
             Entry::Count { .. } => true,
             Entry::LateIssue { .. } | Entry::ReplaceCard { .. } => is_operation_due(),
-            _ => false,
+            Entry::Receive { expires_on: None, .. }
+            | Entry::Confirm { .. }
+            | Entry::ConfirmLines { .. }
+            | Entry::WriteOff { .. }
+            | Entry::Flag(_)
+            | Entry::Admin(_)
+            | Entry::Calendar { .. }
+            | Entry::DateAbstention
+            | Entry::ElapsedDay { .. }
+            | Entry::CorrectedCalendar { .. }
+            | Entry::Boot { .. } => false,
         }
     }
 

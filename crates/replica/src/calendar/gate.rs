@@ -24,7 +24,7 @@ impl PossibleDates {
     /// Under a lag every movement does: its date of booking orders it against later counts and paper issues, and unlike
     /// a date that is ahead, no correction raises it.
     pub fn affects_entry(self, ledger: &Ledger, depot: NodeIndex, entry: &EncodedEntry) -> bool {
-        self.may_lag && entry.decode().may_move_stock()
+        self.may_lag && entry.decode().moves_stock()
             || [self.first_date, self.last_date].into_iter().any(|date| ledger.is_date_dependent(depot, entry, date))
     }
 }
