@@ -6,6 +6,7 @@ use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::time::SystemTime;
 use std::{fs, thread};
 
 use fixture::{
@@ -16,12 +17,21 @@ use slotledger_ceremony::files::read_json;
 use slotledger_client::Client;
 use slotledger_cluster::find_free_addresses;
 use slotledger_http_api::{Role, Session};
+use slotledger_ledger::Date;
 use slotledger_node::Config;
 use tempfile::TempDir;
 
-const CREATE_COMMAND: &str = "genesis create --catalog catalog.toml --officers officer.pub --threshold 1 \
-    --start-date 2027-01-01 --output public --json --depots depot-0/node.pub depot-1/node.pub depot-2/node.pub";
 const JOIN_COMMAND: &str = "genesis join --genesis public/genesis.json --link-keys public/link-keys.json --json";
+
+/// The ledger starts yesterday, so its date must advance, and stays within the 92 days that depots can advance it.
+fn format_create_command(last_depot_key: &str) -> String {
+    let today = Date::from_unix_seconds(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs().try_into().unwrap());
+    format!(
+        "genesis create --catalog catalog.toml --officers officer.pub --threshold 1 --start-date {} \
+         --output public --json --depots depot-0/node.pub depot-1/node.pub depot-2/node.pub {last_depot_key}",
+        today.subtract_days(1)
+    )
+}
 
 fn run_command(directory: &Path, command_line: &str) -> Output {
     create_command(directory).args(command_line.split_whitespace()).output().unwrap()
@@ -44,7 +54,7 @@ fn generate_keys() -> TempDir {
 fn separately_configured_nodes_serve_submit_balance_and_status() {
     let temporary_directory = generate_keys();
     let directory = temporary_directory.path();
-    let genesis_result = run_json_command(directory, &format!("{CREATE_COMMAND} depot-3/node.pub"));
+    let genesis_result = run_json_command(directory, &format_create_command("depot-3/node.pub"));
     let medium_address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     fs::write(directory.join("medium.toml"), format!("listen_address = '{medium_address}'\nnode_count = 4\n")).unwrap();
     let start_process = |command, config_file: &str| {
@@ -105,7 +115,7 @@ fn ceremony_refuses_forged_duplicate_and_foreign_keys_and_overwrites_nothing() {
     fs::write(directory.join("forged.pub"), forged_key.to_string()).unwrap();
     // Without names in the catalog, a key file may have any name.
     fs::write(directory.join("catalog.toml"), "items = [{code = 'rice', category = 'ration', unit = 'g'}]").unwrap();
-    let create_genesis = |last_depot: &str| run_command(directory, &format!("{CREATE_COMMAND} {last_depot}"));
+    let create_genesis = |last_depot: &str| run_command(directory, &format_create_command(last_depot));
     expect_failure(create_genesis(""), "at least 4");
     expect_failure(create_genesis("forged.pub"), "proof of possession");
     expect_failure(create_genesis("depot-0/node.pub"), "also another depot's");
@@ -121,7 +131,7 @@ fn ceremony_refuses_forged_duplicate_and_foreign_keys_and_overwrites_nothing() {
 fn link_keys_that_give_a_depot_another_index_have_another_fingerprint() {
     let temporary_directory = generate_keys();
     let directory = temporary_directory.path();
-    let genesis_result = run_json_command(directory, &format!("{CREATE_COMMAND} depot-3/node.pub"));
+    let genesis_result = run_json_command(directory, &format_create_command("depot-3/node.pub"));
     let path = directory.join("public/link-keys.json");
     let mut link_keys: Value = read_json(&path).unwrap();
     link_keys["committee"]["public_keys"].as_array_mut().unwrap().swap(0, 1);
@@ -139,7 +149,7 @@ fn link_keys_that_give_a_depot_another_index_have_another_fingerprint() {
 fn files_can_be_created_and_edited_in_a_locked_data_directory() {
     let temporary_directory = generate_keys();
     let directory = temporary_directory.path();
-    expect_success(run_command(directory, &format!("{CREATE_COMMAND} depot-3/node.pub")));
+    expect_success(run_command(directory, &format_create_command("depot-3/node.pub")));
     let lock = fs::File::open(directory.join("depot-0")).unwrap();
     lock.lock().unwrap();
     let options = "--secret-key depot-0/node.key --medium-address 127.0.0.1:1 --data-dir depot-0 --output depot-0";
@@ -160,7 +170,7 @@ impl LoneDepot {
         let (directory, socket) = (generate_keys(), UdpSocket::bind("127.0.0.1:0").unwrap());
         let (medium_address, address) = (socket.local_addr().unwrap(), find_free_addresses(1).unwrap()[0]);
         let depot = Self { directory, url: format!("http://{address}"), _silent_medium: socket };
-        expect_success(depot.run_command(&format!("{CREATE_COMMAND} depot-3/node.pub")));
+        expect_success(depot.run_command(&format_create_command("depot-3/node.pub")));
         expect_success(depot.run_join(0, &format!("--medium-address {medium_address} --listen-address {address}")));
         depot
     }

@@ -2,16 +2,15 @@
 
 mod fixture;
 
-use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Output;
-use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
+use std::{env, fs, thread};
 
 use fixture::{
-    BackgroundProcess, PROGRAM, commit_entry, create_command, expect_failure, expect_success, get_stock, wait_until,
-    wait_until_ready,
+    BackgroundProcess, PROGRAM, commit_entry, compile_library, create_command, expect_failure, expect_success,
+    get_stock, wait_until, wait_until_ready,
 };
 use serde_json::{Value, json};
 use slotledger_ceremony::files::read_json;
@@ -22,13 +21,24 @@ use tempfile::TempDir;
 
 /// Nodes with a trusted disk commit well within this time of their start.
 const MAX_RESUMPTION_TIME: Duration = Duration::from_secs(30);
+/// 2027-01-10 12:00 UTC, the day after the latest directory was written. Their pending entries and expected replies
+/// depend on ration periods, lots and scheduled operations, so the date must not follow the host's.
+const UPGRADE_UNIX_S: i64 = 1_799_582_400;
 
-/// A running copy of a directory in `tests/data`.
+/// A running copy of a directory in `tests/data`. Its processes' wall clock starts at [`UPGRADE_UNIX_S`].
 struct UpgradedCluster {
     _process: BackgroundProcess,
     directory: TempDir,
     manifest: Manifest,
     expected: Value,
+    preloaded_libraries: String,
+}
+
+/// Returns the value of `LD_PRELOAD` under which the wall clock now shows [`UPGRADE_UNIX_S`].
+fn build_clock_preload(output_directory: &Path) -> String {
+    let offset_s = UPGRADE_UNIX_S - SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+    let library = compile_library(output_directory, "shift_clock", &[&format!("-DWALL_CLOCK_OFFSET_S={offset_s}")]);
+    format!("{} {}", library.display(), env::var("LD_PRELOAD").unwrap_or_default())
 }
 
 /// Git does not keep the mode 0600 that a node requires of its secrets.
@@ -60,9 +70,12 @@ impl UpgradedCluster {
         let path = directory.path();
         omitted_files.iter().for_each(|file| fs::remove_file(path.join(file)).unwrap());
         let arguments = ["cluster", "up", "--data-dir", ".", "--base-port", "0"];
-        let process = BackgroundProcess::start(create_command(path).args(arguments));
+        let preloaded_libraries = build_clock_preload(path);
+        let process =
+            BackgroundProcess::start(create_command(path).env("LD_PRELOAD", &preloaded_libraries).args(arguments));
         let manifest = wait_until("cluster.json exists", || read_json(&path.join("cluster.json")).ok());
-        Self { _process: process, manifest, expected: read_json(&path.join("expected.json")).unwrap(), directory }
+        let expected = read_json(&path.join("expected.json")).unwrap();
+        Self { _process: process, manifest, expected, directory, preloaded_libraries }
     }
 
     fn get_ready_client(&self, index: usize) -> Client {
@@ -105,6 +118,7 @@ impl UpgradedCluster {
 
     fn run_command_at<'a>(&self, index: usize, arguments: impl IntoIterator<Item = &'a str>) -> Output {
         let (mut command, node) = (create_command(self.directory.path()), &self.manifest.nodes[index]);
+        command.env("LD_PRELOAD", &self.preloaded_libraries);
         command.env("SLOTLEDGER_URL", &node.url).env("SLOTLEDGER_TOKEN", &node.token).args(arguments).output().unwrap()
     }
 }

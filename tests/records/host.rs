@@ -3,24 +3,17 @@
 
 use std::fs;
 use std::net::TcpStream;
-use std::path::PathBuf;
 use std::process::Command;
 
 use crate::deployment::{CLERK, Deployment};
-use crate::fixture::{BackgroundProcess, TIMEOUT, TestCluster, create_command, expect_success, wait_until};
+use crate::fixture::{
+    BackgroundProcess, TIMEOUT, TestCluster, compile_library, create_command, expect_success, wait_until,
+};
 
 const HOUSEHOLD_COUNT: usize = 200_000;
 const MAX_RESIDENT_KIB: u64 = 64 << 10;
 /// glibc reserves 64 MiB for each further heap, and mimalloc reserves 1 GiB.
 const MAX_MAPPING_BYTES: u64 = 32 << 20;
-
-/// Compiles `tests/data/NAME.c` for `LD_PRELOAD`.
-fn compile_library(cluster: &TestCluster, name: &str) -> PathBuf {
-    let (library, source) =
-        (cluster.get_path(&format!("{name}.so")), format!("{}/tests/data/{name}.c", env!("CARGO_MANIFEST_DIR")));
-    expect_success(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library).output().unwrap());
-    library
-}
 
 #[test]
 fn connections_leave_descriptors_for_the_data_directory() {
@@ -42,7 +35,7 @@ fn connections_leave_descriptors_for_the_data_directory() {
 fn commands_sync_each_file_before_its_rename_and_the_directory_after_it() {
     let cluster = TestCluster::start(4);
     let (directory, node) = (cluster.get_path("").canonicalize().unwrap(), &cluster.manifest().nodes[0]);
-    let library = compile_library(&cluster, "log_syncs");
+    let library = compile_library(&cluster.get_path(""), "log_syncs", &[]);
     for (command_line, file_names) in [
         ("keygen --output files/officer", &["officer.key", "officer.pub"][..]),
         ("admin propose set-weight 1 2 --output files/proposal.json", &["proposal.json"]),
