@@ -45,7 +45,11 @@ The machine was shared, at a load of about 50. The new executable was an optimiz
 | 20,000 undated issues from CSV, one run | 73 | 201 |
 | The same file again | 10.1 | 11.6 |
 
-The large import is 2.7 times slower, and the cause is not measured. An imported issue is no longer live, so it carries its time on air, and
-its admission previews the node's queue.
+The large import was 2.7 times slower. An imported issue is no longer live, so it carries its time on air, and such entries went
+on air uncompressed. The row codec now treats the facts like the submitter's name, as a prefix that the rows of a batch share.
+15,000 issues then took 128 s against 90 s (one run each, side by side, a dev build against a release build, at a load of 70 to 116).
+
+The node still used 70 s of CPU against 19 s. The likely cause, which was not profiled, is that each admission executes the whole queue
+again. The preview could be kept in the view and extended by each entry.
 
 The source shrank from 8,266 to 7,467 lines, and missed its goal of 6,500. Parsing of cells, headers, workbooks and totals is more than half.
