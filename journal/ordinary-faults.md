@@ -50,3 +50,7 @@ version has one run that ends with a node one block behind, and both leave entri
 completion on each. One bad seed passes: seed 3 has 24% late entries and a wait of 216 s in `counter_mixed` (1 of 10 other
 seeds misses), 10% in `ridge_hostile` and 3.5% in `mixed`. The medians of late entries were 6.1% in `proposer_hunt`, 3.8% in
 `covert`, 1.3% in `babble_periodic`, 0.4% in `eclipse`, and at most 0.03% in the others.
+
+**A rare stall with 49 silent nodes.** Seed 52003 of `counter_silent` has a p99 of 31.6 s, from one stall of 30 s that 0.3.0 lacks on
+that seed. That looked like a regression, and is not: on seeds 53001 to 53040, a wait exceeds 20 s in 3 runs, against 4 with 0.3.0, and
+the longest is 47 s in both. The cause was not traced.
