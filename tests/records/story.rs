@@ -170,6 +170,14 @@ impl Story {
         }
         let reply = self.cluster.get_client(3).get_entry("theft", 0);
         assert!(!reply.is_ok_and(|reply| reply.is_some_and(|reply| reply.is_applied())));
+        // The mark of the stolen node outlasts it, and must not keep the officers from adding a depot.
+        let deadline = std::time::Instant::now() + std::time::Duration::from_secs(120);
+        while self.cluster.get_client(0).get_status().unwrap().depots[3].condition
+            != slotledger_http_api::DepotCondition::OldKey
+        {
+            assert!(std::time::Instant::now() < deadline, "depot 3 is not reported as old_key");
+            std::thread::sleep(std::time::Duration::from_millis(200));
+        }
         self.cluster.kill_node(3).unwrap();
 
         let client = self.start_new_node("spare");

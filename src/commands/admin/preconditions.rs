@@ -49,14 +49,19 @@ pub fn check_quorum(client: &Client, operation: &Operation) -> anyhow::Result<()
     let committee = fetch_committee(client)?;
     let next_committee = operation.derive_committee(&committee)?;
     let is_single_resumption = matches!(operation, Operation::ResumeDepots { depots, .. } if depots.len() == 1);
+    let start = Instant::now();
     let is_working = |health: &DepotHealth| {
         let index = usize::from(health.depot);
         // One running node catches up by itself, and there is no smaller step.
         let is_returning = is_single_resumption && health.condition == DepotCondition::EvictedTransmitting;
-        (health.condition == DepotCondition::Ok || is_returning)
+        // A replaced node marks its depot for ten minutes, but only the node with the present key is heard.
+        let is_replacement_running = health.condition == DepotCondition::OldKey
+            && health.last_heard_age_s.is_some_and(|age_s| age_s < start.elapsed().as_secs())
+            && health.lag_blocks.is_some_and(|lag_blocks| lag_blocks <= 1);
+        (health.condition == DepotCondition::Ok || is_returning || is_replacement_running)
             && committee.public_keys().get(index) == next_committee.public_keys().get(index)
     };
-    let deadline = Instant::now() + HEALTH_TIMEOUT;
+    let deadline = start + HEALTH_TIMEOUT;
     loop {
         let depots = client.get_status()?.depots.into_iter().filter(|it| next_committee.members().contains(it.depot));
         let (working_depots, other_depots): (Vec<_>, Vec<_>) = depots.partition(is_working);
