@@ -2,12 +2,13 @@
 
 use std::io::{self, BufRead, IsTerminal, Write};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use serde_json::{Map, Value};
 use slotledger_client::ClientError;
 use slotledger_ledger::{Answer, Question};
 
-/// Returns the answer that the user selects. Without a terminal, fails with each answer's fields as options.
+/// Returns the answer that the user selects. Without a terminal, fails with each answer's fields as options. An answer
+/// without fields cancels the command, so selecting it is an error.
 pub fn ask_question(question: &Question) -> anyhow::Result<&Answer> {
     if !io::stdin().is_terminal() || !io::stderr().is_terminal() {
         bail!(format_options(question));
@@ -41,13 +42,14 @@ fn prompt_for_answer(question: &Question, input: impl BufRead, mut output: impl 
         let line = lines.next().with_context(|| format_options(question))??;
         let index = line.trim().parse::<usize>().ok().and_then(|number| number.checked_sub(1));
         if let Some(answer) = index.and_then(|index| question.answers.get(index)) {
+            ensure!(!answer.fields.is_empty(), "cancelled by the answer {:?}", answer.label);
             return Ok(answer);
         }
     }
 }
 
 fn format_options(question: &Question) -> String {
-    let lines = question.answers.iter().map(|answer| {
+    let lines = question.answers.iter().filter(|answer| !answer.fields.is_empty()).map(|answer| {
         let options = Vec::from_iter(answer.fields.iter().map(|(name, value)| format_option(name, value)));
         format!("\n  {}: {}", answer.label, options.join(" "))
     });
@@ -87,6 +89,15 @@ mod tests {
         let output = String::from_utf8(output).unwrap();
         assert!(output.starts_with("Did these goods move before count 812?\n  1. Yes\n  2. No\n"), "{output}");
         assert_eq!(output.matches("from 1 to 2").count(), 5);
+    }
+
+    #[test]
+    fn an_answer_without_fields_cancels_the_command_and_is_no_option() {
+        let mut question = create_question();
+        question.answers.push(Answer::new("Stop", json!({})));
+        let error = prompt_for_answer(&question, &b"3\n1\n"[..], io::sink()).unwrap_err();
+        assert_eq!(error.to_string(), "cancelled by the answer \"Stop\"");
+        assert_eq!(format_options(&question), format_options(&create_question()));
     }
 
     #[test]

@@ -150,8 +150,30 @@ fn a_row_that_the_node_or_the_client_would_refuse_stops_the_whole_file() {
     cluster.write_file("issues.csv", &format!("{header}{row}"));
     expect_success(cluster.run_command_line(0, "import issues.csv"));
     cluster.write_file("issues.csv", &format!("{header}K0,{date},receive,kerosene,9,\n{row}"));
-    expect_failure(cluster.run_command_line(1, "import issues.csv --late"), "line 3: entry \"K1\" was first sent");
+    expect_failure(cluster.run_command_line(1, "import issues.csv --late"), "line 3 was first sent to depot 0");
     assert_eq!(cluster.get_stock(1, 1, "kerosene", 0), 20_000);
+}
+
+#[test]
+fn one_machine_imports_equal_files_at_two_depots_after_one_answer() {
+    let cluster = TestCluster::start(4);
+    let date = cluster.get_client(0).get_status().unwrap().date;
+    cluster.write_file("ids.csv", "id,kind,item,quantity\nG1,receive,diesel,40\n");
+    cluster.write_file("dated.csv", &format!("date,kind,item,quantity\n{date},receive,rice,60\n"));
+    for command_line in ["import ids.csv", "import dated.csv"] {
+        expect_success(cluster.run_command_line(0, command_line));
+        expect_failure(cluster.run_command_line(1, command_line), "book them here too: --separate-events");
+        for (depot, option, expected) in
+            [(1, " --separate-events", "1"), (1, " --separate-events", "0"), (1, "", "0"), (0, "", "0")]
+        {
+            let output = expect_success(cluster.run_command_line(depot, &format!("{command_line}{option}")));
+            assert!(output.starts_with(&format!("{expected} applied")), "{output}");
+        }
+        expect_failure(cluster.run_command_line(2, command_line), "was first sent to depot 1");
+    }
+    for depot in [0, 1] {
+        assert_eq!(["diesel", "rice"].map(|item| cluster.get_stock(depot, depot, item, 0)), [20_040, 100_060]);
+    }
 }
 
 #[test]

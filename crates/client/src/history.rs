@@ -156,6 +156,16 @@ impl History {
         })
     }
 
+    /// Binds each bound entry with one of `ids` to `depot`.
+    pub(crate) fn rebind_entries(&self, ids: &[&str], depot: u16) -> Result<(), ClientError> {
+        let update = "UPDATE entry_depots_v1 SET depot = ?3 WHERE chain_id = ?1 AND id = ?2";
+        self.run_query(|connection| {
+            let transaction = connection.unchecked_transaction()?;
+            ids.iter().try_for_each(|id| transaction.execute(update, params![self.chain_id, id, depot]).map(drop))?;
+            transaction.commit()
+        })
+    }
+
     fn run_query<T>(&self, query: impl FnOnce(&Connection) -> rusqlite::Result<T>) -> Result<T, ClientError> {
         query(&self.connection.lock().unwrap_or_else(PoisonError::into_inner))
             .map_err(|source| ClientError::History { path: self.path.clone(), source })

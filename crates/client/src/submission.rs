@@ -114,6 +114,11 @@ impl Client {
         conflict.map_or(Ok(()), |(id, first_depot)| Err(ClientError::OtherDepot { id: id.into(), first_depot, depot }))
     }
 
+    /// Binds `ids` to this node's depot, because the user says that their tries at other depots were separate entries.
+    pub fn rebind_entries(&self, ids: &[&str]) -> Result<(), ClientError> {
+        self.history.rebind_entries(ids, self.get_depot()?)
+    }
+
     /// Refuses an entry that was tried with the same `id` and content at another depot.
     fn check_depot(&self, id: &str, entry: &impl Serialize) -> Result<(), ClientError> {
         // An officers' operation has a nonce, so it applies once wherever it is submitted.

@@ -67,7 +67,7 @@ impl FormatArguments {
         let ParsedFile { content, unread_parts, messages, .. } = self.open_file(path, options)?.parse_rows()?;
         check_messages(path, &messages)?;
         if let Err(question) = check_unread_parts(&unread_parts, &[], &self.complete_answers(Answers::default())) {
-            // Its only answer is to ignore them.
+            // Each answer but the one to ignore them is an error.
             ask_question(&question)?;
         }
         match content {

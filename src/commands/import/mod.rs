@@ -232,9 +232,10 @@ impl Importer<'_> {
         let mut plan = plan_import(input);
         let (mut question, mut requests) = (open_question.or(plan.question.take()), Vec::new());
         let later_steps = plan.steps.split_off(count_predictable_steps(&plan.steps));
+        let (other_depot_ids, depot_question) = self.submitter.find_rows_of_other_depots(&plan.steps)?;
+        question = depot_question.filter(|_| !answers.separate_events).or(question);
         if question.is_none() {
             self.report_messages(std::mem::take(&mut plan.messages))?;
-            self.report_messages(self.submitter.check_other_depots(&plan.steps)?)?;
             let series =
                 prepare_series(input, &plan, |requests| self.submitter.predict_series(requests, current_date))?;
             self.report_messages(series.messages)?;
@@ -249,6 +250,7 @@ impl Importer<'_> {
 
         plan.note.unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         write_node_notes(node, plan.note.format_parts())?;
+        node.client.rebind_entries(&other_depot_ids)?;
         self.submitter.submit_steps((&plan.steps, &requests), &history, &depot, current_date)?;
         let results = self.submitter.collect_results(&plan, &history)?;
         if !later_steps.is_empty() {

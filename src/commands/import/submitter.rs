@@ -6,12 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use serde::Serialize;
+use serde_json::json;
 use slotledger_client::ClientError;
 use slotledger_http_api::{EntryReply, EntryStatus, MAX_SERIES_BYTES, MAX_SERIES_LENGTH};
-use slotledger_ledger::{Date, EntryRequest};
-use slotledger_records::import::{
-    DepotState, LineMessage, Messages, Plan, Prediction, StatedRequest, Step, SubmissionState,
-};
+use slotledger_ledger::{Answer, Date, EntryRequest, Question};
+use slotledger_records::import::{DepotState, Plan, Prediction, StatedRequest, Step, SubmissionState, format_list};
 
 use super::node_state::{History, NodeReader};
 use crate::progress::create_progress_bar;
@@ -78,18 +77,28 @@ impl<'a> Submitter<'a> {
         rejections.filter(|it| self.submitted_ids.contains(&it.id)).for_each(|it| it.state = SubmissionState::Accepted);
     }
 
-    /// Returns an error for each of `steps` that this host has sent to another depot.
-    pub fn check_other_depots(&self, steps: &[Step]) -> anyhow::Result<Messages> {
-        let mut messages = Messages::default();
+    /// Returns the ids of the `steps` that this host has sent to another depot, and the question about them.
+    pub fn find_rows_of_other_depots<'s>(&self, steps: &'s [Step]) -> anyhow::Result<(Vec<&'s str>, Option<Question>)> {
+        let (mut ids, mut descriptions) = (Vec::new(), Vec::new());
         for step in create_progress_bar("checking rows", steps.len() as u64).wrap_iter(steps.iter()) {
             match self.node.client.check_other_depots(&step.id, |other| step.may_be_request(other)) {
-                Err(error @ ClientError::OtherDepot { .. }) => {
-                    messages.errors.extend(step.line.map(|line| LineMessage { line, message: error.to_string() }));
+                Err(ClientError::OtherDepot { first_depot, .. }) => {
+                    ids.push(step.id.as_str());
+                    descriptions.push(format!("{} was first sent to depot {first_depot}", step.describe()));
                 }
                 result => result?,
             }
         }
-        Ok(messages)
+        let text = format!(
+            "This machine has sent equal rows to another depot:{}\nDid the same goods move at this depot too?",
+            format_list(descriptions.into_iter())
+        );
+        let answers = [
+            Answer::new("Yes, they are separate events: book them here too", json!({"separate_events": null})),
+            Answer::new("No, the file is the other depot's: import nothing", json!({})),
+        ];
+        let question = (!ids.is_empty()).then(|| Question::new("other_depot", text, answers));
+        Ok((ids, question))
     }
 
     pub fn predict_series(

@@ -38,6 +38,9 @@ pub struct Answers {
     /// Submit the rows again that the ledger rejected in an earlier import
     #[arg(long)]
     pub retry_rejected: bool,
+    /// The rows that this machine has sent to another depot are separate events of this one
+    #[arg(long)]
+    pub separate_events: bool,
     /// When on its day the stock was counted. After a time, start or end decides for the entries that have none
     #[arg(long, value_name = "start|end|HH:MM", value_delimiter = ',')]
     pub counted_at: Vec<CountedAt>,

@@ -95,7 +95,7 @@ impl fmt::Display for LineMessage {
 }
 
 /// Returns each of the first `descriptions` on a line of its own, and the number of the others.
-pub(crate) fn format_list(descriptions: impl ExactSizeIterator<Item = String>) -> String {
+pub fn format_list(descriptions: impl ExactSizeIterator<Item = String>) -> String {
     let omitted_count = descriptions.len().saturating_sub(MAX_LIST_LENGTH);
     let summary = (omitted_count > 0).then(|| format!("and {omitted_count} more; --plan lists all rows"));
     descriptions.take(MAX_LIST_LENGTH).chain(summary).map(|text| format!("\n  - {text}")).collect()

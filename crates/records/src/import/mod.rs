@@ -20,7 +20,7 @@ pub use self::{
         options::{DepotState, ImportOptions},
         unread::UnreadPart,
     },
-    messages::{ImportError, LineMessage, MAX_FILE_BYTES, Messages},
+    messages::{ImportError, LineMessage, MAX_FILE_BYTES, Messages, format_list},
     plan::{
         note::{ImportNote, Link},
         planner::{Differences, KeptRow, Plan, PlanInput, plan_import},

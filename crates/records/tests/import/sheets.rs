@@ -1,6 +1,6 @@
 //! A file without ids is a version of an earlier one or the next sheet, as its dates or its user say.
 
-use crate::node::Node;
+use crate::node::{Node, Stop};
 
 const ROWS: &str = "kind,item,qty\nreceive,diesel,40\nreceive,diesel,60\n";
 const RECEIPT: &str = "date,kind,item,qty\n2027-02-08,receive,rice,50\n";
@@ -63,9 +63,11 @@ fn a_dated_log_and_the_next_dated_sheet_need_no_answer() {
         "",
         &["receive rice 50"; 2],
     );
-    node.assert_booked("date,kind,item,qty\n2027-02-10,receive,rice,45\n", "", &["receive rice 45"]);
+    node.set_date("2027-02-11");
+    node.assert_booked("date,kind,item,qty\n2027-02-11,receive,rice,45\n", "", &["receive rice 45"]);
     let mut node = Node::with_file("Date: 2027-02-09\ncard,Rice (kg)\n1,5\n2,5\n");
-    assert_eq!(node.import_file("Date: 2027-02-10\ncard,Rice (kg)\n3,5\n4,5\n", "").unwrap().steps.len(), 2);
+    node.set_date("2027-02-11");
+    assert_eq!(node.import_file("Date: 2027-02-11\ncard,Rice (kg)\n3,5\n4,5\n", "").unwrap().steps.len(), 2);
 }
 
 #[test]
@@ -108,23 +110,97 @@ fn a_date_in_an_earlier_period_corrects_an_issue_once() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a correction of the date is booked as the next sheet")]
 fn a_correction_of_the_date_and_a_quantity_is_not_booked_beside_the_original() {
-    let mut node = Node::with_file("date,kind,item,qty\n2027-02-08,receive,rice,100\n2027-02-08,receive,diesel,300\n");
-    let result =
-        node.import_file("date,kind,item,qty\n2027-02-09,receive,rice,100\n2027-02-09,receive,diesel,340\n", "");
-    assert!(
-        result.is_err() || node.get_change("rice") == 100,
-        "known bug: a correction of the date is booked as the next sheet"
-    );
+    let (two_rows, tally) =
+        (format!("{RECEIPT}2027-02-08,receive,diesel,300\n"), "Date: 2027-02-08\ncard,rice\n17,5\n");
+    for (file, old_text, new_text, expected) in [
+        (two_rows.as_str(), "300", "340", [50, 340]),
+        (RECEIPT, ",50", ",55", [55, 0]),
+        (RECEIPT, "rice,50", "diesel,7", [0, 7]),
+        (tally, "17,", "71,", [-5, 0]),
+    ] {
+        for (date, import_date) in [("02-07", "02-10"), ("02-09", "02-10"), ("02-10", "02-10"), ("02-10", "02-15")] {
+            let (mut node, file) = (Node::with_file(file), file.replace("02-08", date).replace(old_text, new_text));
+            node.set_date(format!("2027-{import_date}"));
+            node.assert_asked(&file, "", "source_kind", "");
+            node.import_file(&file, "--source-kind correction --changed-rows reverse").unwrap();
+            node.assert_booked(&file, "", &[]);
+            assert_eq!([node.get_change("rice"), node.get_change("diesel")], expected, "{file}");
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug: an equal second sheet is dropped")]
+fn a_correction_that_keeps_a_row_of_an_older_sheet_is_asked_about_in_a_source_of_sheets() {
+    let file = "date,kind,item,qty\n2027-02-06,receive,rice,100\n2027-02-06,receive,diesel,300\n";
+    let mut node = Node::with_file(file);
+    node.assert_booked(RECEIPT, "--source-kind sheet", &["receive rice 50"]);
+    let corrected_file = file.replace("02-06", "02-07").replace("300", "340");
+    node.assert_asked(&corrected_file, "", "source_kind", "");
+    node.import_file(&corrected_file, "--source-kind correction --changed-rows reverse").unwrap();
+    assert_eq!([node.get_change("rice"), node.get_change("diesel")], [150, 340]);
+}
+
+#[test]
+fn a_month_of_daily_sheets_with_one_name_has_at_most_one_question() {
+    for (delay_days, expected_question_count) in [(0, 0), (1, 1)] {
+        let (mut node, mut question_count) = (Node::new(), 0);
+        for day in 0..30 {
+            let date = node.get_date().subtract_days(delay_days);
+            let file = format!("date,kind,item,qty\n{date},receive,rice,50\n{date},receive,diesel,{}\n", 10 + day);
+            if node.import_file(&file, "").is_err() {
+                question_count += 1;
+                node.import_file(&file, "--source-kind sheet").unwrap();
+            }
+            node.set_date(node.get_date().add_days(1));
+        }
+        assert_eq!((question_count, node.get_change("rice")), (expected_question_count, 30 * 50));
+    }
+}
+
+#[test]
 fn a_second_truck_with_equal_fields_is_not_taken_for_the_first() {
-    let create_file = |driver: &str| format!("date,kind,item,qty,driver\n2027-02-08,receive,rice,200,{driver}\n");
-    let mut node = Node::new();
-    node.assert_booked(&create_file("Amina"), "--ignore-other-columns", &["receive rice 200"]);
-    let result = node.import_file(&create_file("Joseph"), "--ignore-other-columns");
-    assert!(result.is_err() || node.get_change("rice") == 400, "known bug: an equal second sheet is dropped");
+    for template in [
+        "date,kind,item,qty,driver\n2027-02-08,receive,rice,200,Amina\n2027-02-08,receive,diesel,5,\n",
+        "Driver: Amina\ndate,kind,item,qty\n2027-02-08,receive,rice,200\n2027-02-08,receive,diesel,5\n",
+        "Date: 2027-02-08\nkind,item,qty,from\nreceive,rice,200,Amina\nreceive,diesel,5,Amina\n",
+        "date,time,kind,item,qty\n2027-02-08,09:30,receive,rice,200\n2027-02-08,09:30,receive,diesel,5\n",
+    ] {
+        let (mut node, file) = (Node::with_file(template), template.replace("Amina", "Joseph").replace("09:", "15:"));
+        node.assert_asked(&file, "", "source_kind", "with other cells or text");
+        let mut corrected_node = node.clone();
+        node.step_limit = Some(1);
+        node.import_file(&file, "--source-kind sheet").unwrap();
+        node.clone().assert_booked(&file, "", &["receive diesel 5"]);
+        node.assert_booked(&file, "--source-kind sheet", &["receive diesel 5"]);
+        node.assert_booked(template, "", &[]);
+        assert_eq!(node.get_change("rice"), 400);
+
+        corrected_node.assert_booked(&file, "--source-kind correction", &[]);
+        let new_row = file.lines().last().unwrap().replace("diesel,5", "diesel,6");
+        corrected_node.assert_booked(&format!("{file}{new_row}\n"), "", &["receive diesel 6"]);
+    }
+}
+
+#[test]
+fn a_sheet_that_equals_another_in_every_cell_is_booked_once_under_its_own_name() {
+    for file in [RECEIPT, "kind,item,qty\nreceive,rice,50\n"] {
+        let mut node = Node::with_file(file);
+        for number in [2, 3] {
+            let Err(Stop::Question(question)) = node.import_file(file, "--source-kind sheet") else { panic!("{file}") };
+            node.assert_booked(file, "--source-kind correction", &[]);
+            let source = question.answers[1].fields["source"].as_str().unwrap();
+            let options = format!("--source-kind sheet --source {source} --matching-rows book");
+            node.assert_booked(file, &options, &["receive rice 50"]);
+            assert_eq!(node.get_change("rice"), 50 * number);
+        }
+    }
+}
+
+#[test]
+fn a_dated_file_that_is_saved_in_another_form_is_no_second_sheet() {
+    let mut node = Node::with_file("date,kind,item,qty,driver\n2027-02-08,receive,rice,50,Amina\n");
+    let file = "Driver;Item;Quantity;Kind;Date\nAMINA;Rice;50.0;Receive;8 February 2027\n";
+    node.assert_asked(file, "--source-kind sheet", "matching_rows", "may be entry 0 ");
+    node.assert_booked(file, "", &[]);
 }

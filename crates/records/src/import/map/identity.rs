@@ -1,13 +1,13 @@
 //! The ids by which a later import recognizes a row. See `journal/import-ids-and-ambiguity.md`.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use serde::Serialize;
 use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, Quantity};
 
 use super::{
     columns::Column,
-    header::{Header, Layout},
+    header::{Header, HeaderCell, Layout, Role},
     options::ImportOptions,
     table::Table,
     units::normalize_unit,
@@ -15,7 +15,7 @@ use super::{
 use crate::import::read::{
     date::TimeOfDay,
     row::Row,
-    words::{hash_bytes, shorten_hash},
+    words::{hash_bytes, normalize_key, shorten_hash},
 };
 
 const KOBO_ID_PREFIX: &str = "kobo/";
@@ -72,7 +72,7 @@ pub(crate) struct Identity {
     pub is_reference: bool,
     /// The hash of the row's fields, which does not depend on the size of a pack.
     pub content_hash: String,
-    /// The hash of all cells of the entry's first row.
+    /// The hash of the entry's first row, with the cells that are not read and the text around the table.
     pub cell_hash: String,
     /// The hash of the row's KoboToolbox UUID.
     pub uuid_hash: Option<String>,
@@ -159,12 +159,16 @@ pub(super) struct RowIds {
 pub(super) struct IdAssigner<'a> {
     header: &'a Header<'a>,
     file_hash: String,
+    /// The hash of the text outside the table.
+    text_hash: String,
     occurrence_counts: HashMap<String, u32>,
 }
 
 impl<'a> IdAssigner<'a> {
     pub fn new(table: &'a Table, file: &FileIdentity) -> Self {
-        Self { header: &table.header, file_hash: file.hash.clone(), occurrence_counts: HashMap::new() }
+        let text = String::from_iter(table.title_rows.iter().chain(&table.text_rows).map(Row::format_key));
+        let text_hash = hash_bytes(text.as_bytes());
+        Self { header: &table.header, file_hash: file.hash.clone(), text_hash, occurrence_counts: HashMap::new() }
     }
 
     /// Sets the ids of the `entries` of `row`, and returns those that the file gives the row.
@@ -176,19 +180,20 @@ impl<'a> IdAssigner<'a> {
             let ids = row_ids.ids.iter_mut().chain(&mut row_ids.uuid).chain(&mut reference_id);
             ids.for_each(|id| *id = format!("{prefix}/{id}"));
         }
-        for entry in entries {
+        let content_hashes = Vec::from_iter(entries.iter().map(|entry| self.hash_content(&entry.request)));
+        let cell_hash = entries.first().map(|entry| self.hash_cells(row, entry, &content_hashes)).unwrap_or_default();
+        for (entry, content_hash) in entries.iter_mut().zip(content_hashes) {
             let item = entry.request.item.as_ref().filter(|_| self.header.layout == Layout::Tally);
             let append_item = |id: &String| item.map_or_else(|| id.clone(), |item| format!("{id}/{item}"));
             let mut ids = row_ids.ids.iter().chain(&reference_id).map(append_item);
             let id = ids.next().or_else(|| format_stocktake_id(&entry.request));
-            let content_hash = self.hash_content(&entry.request);
             let identity = Identity {
                 aliases: ids.collect(),
                 incomparable_prefix: row_ids.incomparable_prefix,
                 file_hash: id.is_none().then(|| self.file_hash.clone()),
                 is_reference: reference_id.is_some(),
                 uuid_hash: row_ids.uuid.as_ref().map(|uuid| hash_bytes(append_item(uuid).as_bytes())),
-                cell_hash: hash_bytes(row.format_key().as_bytes()),
+                cell_hash: cell_hash.clone(),
                 content_hash,
             };
             entry.id = id.unwrap_or_else(|| {
@@ -257,6 +262,21 @@ impl<'a> IdAssigner<'a> {
                 base_units.map_or_else(|| Quantity::Text(format!("{number} {}", normalize_unit(unit))), Into::into);
         }
         hash_bytes(&serde_json::to_vec(&request).expect("a request is representable in JSON"))
+    }
+
+    /// The hash does not depend on the order of the columns, or on the spelling of a field.
+    fn hash_cells(&self, row: &Row, entry: &ImportedEntry, content_hashes: &[String]) -> String {
+        use Column::{Bin, Destination, Lot, Origin, Time, Waybill};
+        let is_included = |cell: &HeaderCell| {
+            !cell.is_read()
+                || matches!(cell.role, Role::Field(Bin | Destination | Lot | Origin | Waybill, _))
+                || entry.time.is_none() && matches!(cell.role, Role::Field(Time, _))
+        };
+        let cells = row.values().filter(|(index, _)| self.header.cells.get(*index).is_some_and(is_included));
+        let keys = BTreeSet::from_iter(cells.map(|(_, value)| normalize_key(value)));
+        let date = entry.date.filter(|_| self.header.contains(Column::Date));
+        let content = (BTreeSet::from_iter(content_hashes), date, entry.time, keys, &self.text_hash);
+        hash_bytes(&serde_json::to_vec(&content).expect("a row is representable in JSON"))
     }
 
     fn count_occurrence(&mut self, key: &str) -> u32 {

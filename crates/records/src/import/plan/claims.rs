@@ -38,6 +38,12 @@ impl RowLine<'_> {
         booked.iter_forms().any(|form| self.has_form(form, booked) && self.may_have_date(form.date, booked))
     }
 
+    /// Returns whether the row has no id, and `booked` is of a row with other cells.
+    pub fn has_other_cells(&self, booked: &BookedLine) -> bool {
+        let cell_hash = booked.source.and_then(|source| source.row.as_ref());
+        !self.has_id() && cell_hash.is_some_and(|hash| *hash != self.entry.identity.cell_hash)
+    }
+
     fn has_form(&self, form: &Line, booked: &BookedLine) -> bool {
         // The size of a pack may have changed.
         let has_same_figures = booked.content_hash == Some(&self.entry.identity.content_hash)

@@ -126,10 +126,7 @@ pub(super) fn compare_contents(
 /// the line's sheet `is_assumed` or rests on this host's notes, which lack the imports of other hosts.
 pub(super) fn doubt_other_cells(claims: &mut Claims, is_assumed: bool, answers: &Answers) {
     let has_other_cells = |row: &RowLine, booked: &BookedLine| {
-        let cell_hash = booked.source.and_then(|source| source.row.as_ref());
-        (is_assumed || booked.is_known_to_host_only)
-            && !row.has_id()
-            && cell_hash.is_some_and(|hash| *hash != row.entry.identity.cell_hash)
+        (is_assumed || booked.is_known_to_host_only) && row.has_other_cells(booked)
     };
     let is_named =
         |line| answers.new_lines.contains(&line) || answers.booked_as.iter().any(|(other, _)| *other == line);

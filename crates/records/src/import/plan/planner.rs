@@ -110,7 +110,7 @@ pub fn plan_import(input: PlanInput) -> Plan {
     let PlanInput { file, catalog, depot, answers, .. } = input;
     let name = &SourceName::new(input.source);
     let mut claims = Claims::new(input.entries, History::new(input.submissions, input.notes, input.host_note_count));
-    let choice = choose_sheets(&claims, file, name, answers);
+    let choice = choose_sheets(&claims, file, name, answers, depot.date);
     let mut plan = Plan { question: choice.question, ..Plan::default() };
     let mut scope = Scope { file, name, sheets: choice.sheets };
     compare_ids(&mut claims, &mut scope, depot);
@@ -146,7 +146,7 @@ pub fn plan_import(input: PlanInput) -> Plan {
     check_new_rows(&claims, depot, catalog, answers, &mut plan.messages);
     plan.steps = builder.create_row_steps(&Vec::from_iter(claims.rows.iter().filter(|row| row.is_open())));
     insert_reversals(&mut plan, &builder, input.submissions);
-    record_pairs(&claims, &scope, &builder, catalog, &mut plan);
+    record_pairs(&claims, &scope, &builder, input, &mut plan);
     let has_correction = !plan.reversed_indexes.is_empty() || !plan.replaced_indexes.is_empty();
     for step in plan.steps.iter_mut().filter(|step| step.line.is_some() && step.get_date().is_none()) {
         step.source.may_replace = has_correction;
@@ -236,7 +236,7 @@ fn settle_changed_rows(claims: &mut Claims, scope: &Scope, input: PlanInput, pla
 }
 
 /// Lists the kept rows, and notes what a later import could not find out again.
-fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, catalog: &Catalog, plan: &mut Plan) {
+fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, input: PlanInput, plan: &mut Plan) {
     let get_key = |booked: &BookedLine| (EntryKey::from(booked.submission), booked.line.index);
     for (row, booked) in claims.iter_pairs() {
         plan.kept_rows.push(KeptRow {
@@ -246,12 +246,13 @@ fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, catalog: 
             is_unchanged: !row.is_matching && !row.is_changed,
         });
         if booked.submission.state == SubmissionState::Reversed {
-            let entry = booked.submission.describe(catalog);
+            let entry = booked.submission.describe(input.catalog);
             let advice = format!("--new-lines {} books it again", row.entry.line);
             plan.messages.add_notice(row.entry.line, format!("ignored: the row is {entry}; {advice}"));
         }
         let is_recognizable = booked.source.is_some_and(|source| source.name.is_some())
             && !row.is_changed
+            && !(input.answers.source_kind == Some(SourceKind::Correction) && row.has_other_cells(booked))
             // Other hosts must learn what this one knows of the lost disk.
             && !booked.is_known_to_host_only
             && !(row.is_matching && (row.has_id() || !booked.is_standing()));

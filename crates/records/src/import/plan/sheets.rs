@@ -4,9 +4,15 @@ use std::collections::BTreeSet;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde_json::json;
-use slotledger_ledger::{Answer, Question};
+use slotledger_ledger::{Answer, Date, Question};
 
-use super::{claims::Claims, history::BookedLine, source::SourceName, submission::SubmissionState};
+use super::{
+    claims::Claims,
+    history::{BookedLine, History},
+    line::{Line, hash_key},
+    source::SourceName,
+    submission::SubmissionState,
+};
 use crate::import::{
     answers::{Answers, SourceKind},
     map::identity::FileIdentity,
@@ -19,7 +25,7 @@ const MAX_SOURCE_COUNT: usize = 5;
 pub(super) struct SheetChoice {
     /// The sheets of which the file is a version.
     pub sheets: BTreeSet<usize>,
-    /// The sheets of its source that the user has declared to be other ones.
+    /// The sheets of its source that are other ones.
     pub previous_sheets: BTreeSet<usize>,
     /// Whether the file is a log whose one date is that of its last rows.
     pub ignores_dates: bool,
@@ -31,31 +37,42 @@ pub(super) struct SheetChoice {
     pub question: Option<Question>,
 }
 
-/// How the rows of a file recur in a sheet, apart from their dates.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Overlap {
-    None,
-    Partial,
-    /// One has all rows of the other.
-    Subset,
-    Equal,
+/// How a file relates to one earlier sheet of its source.
+#[derive(Default)]
+struct Comparison {
+    line_count: usize,
+    /// The number of its lines that recur in the file, apart from their dates.
+    shared_count: usize,
+    /// The last date on which one of its standing lines was booked.
+    booked_on: Option<Date>,
 }
 
-pub(super) fn choose_sheets(claims: &Claims, file: &FileIdentity, name: &SourceName, answers: &Answers) -> SheetChoice {
+pub(super) fn choose_sheets(
+    claims: &Claims,
+    file: &FileIdentity,
+    name: &SourceName,
+    answers: &Answers,
+    today: Date,
+) -> SheetChoice {
     let history = &claims.history;
     let entries = || claims.rows.iter().map(|row| row.entry).chain(&file.cancelled_entries);
-    let dates = FxHashSet::from_iter(entries().filter_map(|entry| entry.date));
+    let dates = BTreeSet::from_iter(entries().filter_map(|entry| entry.date));
     let has_row_dates = file.has_date_column && !dates.is_empty();
-    let own_notes = history.notes.iter().filter(|note| name.is_shared_with(&note.source));
-    let remembered_kind = own_notes.filter_map(|note| note.source_kind).next_back();
+    let own_notes = || history.notes.iter().filter(|note| name.is_shared_with(&note.source));
+    let remembered_kind = own_notes().filter_map(|note| note.source_kind).next_back();
+    // Otherwise the command repeats the one that imported this version.
+    let is_new_sheet = answers.source_kind == Some(SourceKind::Sheet)
+        && !own_notes().any(|note| note.source.file == file.hash && note.source_kind == answers.source_kind);
     let mut choice = SheetChoice {
         sheets: history.sheets_by_version.get(file.hash.as_str()).copied().into_iter().collect(),
         ignores_dates: !has_row_dates && answers.source_kind.or(remembered_kind) == Some(SourceKind::Log),
         new_kind: (answers.source_kind)
-            .filter(|&kind| !has_row_dates && kind != SourceKind::Correction && Some(kind) != remembered_kind),
+            .filter(|&kind| is_new_sheet || kind != SourceKind::Correction && Some(kind) != remembered_kind),
         ..SheetChoice::default()
     };
     let has_ids = !file.row_ids.is_empty() || claims.rows.iter().any(|row| row.has_id());
+    // A count replaces the one before, so it is never booked beside it.
+    let has_only_counts = entries().all(|entry| entry.is_count()) && entries().next().is_some();
     let own_sources = history.iter_sources().filter(|source| name.is_shared_with(source));
     let own_sheets = BTreeSet::from_iter(own_sources.map(|source| history.sheets_by_version[source.file.as_str()]));
     let is_own = |booked: &&BookedLine| booked.sheet.is_some_and(|sheet| own_sheets.contains(&sheet));
@@ -71,92 +88,125 @@ pub(super) fn choose_sheets(claims: &Claims, file: &FileIdentity, name: &SourceN
     let is_known = own_lines.iter().any(|booked| booked.sheet.is_some_and(|sheet| choice.sheets.contains(&sheet)));
     if has_ids || is_known {
         choice.sheets.extend(last_sheet.filter(|_| !is_known && answers.source_kind == Some(SourceKind::Correction)));
-        if remembered_kind == Some(SourceKind::Sheet) && dates.is_empty() {
+        choice.question = (is_new_sheet && !has_ids && !has_only_counts).then(|| ask_about_equal_sheet(history, name));
+        if answers.source_kind.or(remembered_kind) == Some(SourceKind::Sheet) && (dates.is_empty() || !has_ids) {
             choice.previous_sheets = own_sheets;
         }
         return choice;
     }
-    // A count replaces the one before, so it is never booked beside it.
-    let has_only_counts = entries().all(|entry| entry.is_count()) && entries().next().is_some();
     let Some(last_sheet) = last_sheet else {
         if dates.is_empty() && !has_only_counts && answers.source.is_none() {
             choice.question = ask_for_source(claims, file, name);
         }
         return choice;
     };
-    let dated_lines = own_lines
-        .iter()
-        .filter(|booked| booked.iter_forms().any(|form| form.date.is_some_and(|date| dates.contains(&date))));
-    let dated_sheets = BTreeSet::from_iter(dated_lines.filter_map(|booked| booked.sheet));
-    if !dated_sheets.is_empty() && answers.source_kind != Some(SourceKind::Sheet) {
-        choice.sheets.extend(dated_sheets);
+    let has_date = |booked: &&&BookedLine| booked.iter_forms().any(|it| it.date.is_some_and(|it| dates.contains(&it)));
+    let dated_lines = Vec::from_iter(own_lines.iter().filter(has_date).copied());
+    let (has_same_row, has_other_cells) = compare_cells(claims, &dated_lines);
+    if !dated_lines.is_empty() && answers.source_kind != Some(SourceKind::Sheet) {
+        choice.sheets.extend(dated_lines.iter().filter_map(|booked| booked.sheet));
+        let may_be_sheet = answers.source_kind.is_none() && remembered_kind != Some(SourceKind::Log);
+        if may_be_sheet && !has_only_counts && has_other_cells {
+            choice.question = Some(ask_for_kind(name, "repeats rows of an earlier one with other cells or text"));
+        }
         return choice;
     }
-    let overlaps = measure_overlaps(claims, &own_lines, name);
-    let last_overlap = overlaps.get(&last_sheet).copied().unwrap_or(Overlap::None);
-    let equal_sheet = overlaps.iter().filter(|(_, overlap)| **overlap == Overlap::Equal).map(|(sheet, _)| *sheet).max();
-    let is_ambiguous = match (has_row_dates, dates.is_empty(), remembered_kind) {
-        _ if has_only_counts => false,
-        (false, _, Some(SourceKind::Log)) => false,
-        (false, true, None) => true,
-        (false, true, _) | (false, false, None) => last_overlap >= Overlap::Partial || equal_sheet.is_some(),
-        _ => last_overlap >= Overlap::Subset || equal_sheet.is_some(),
+    let comparisons = compare_sheets(claims, &own_lines, name);
+    // Goods moved before their row was booked, so a sheet with later dates corrects no entry.
+    let may_correct = |sheet: &Comparison| dates.first().is_some_and(|&date| Some(date) <= sheet.booked_on);
+    let is_equal =
+        |sheet: &Comparison| sheet.shared_count > 0 && [sheet.line_count, claims.rows.len()] == [sheet.shared_count; 2];
+    let is_in_doubt = |(&index, sheet): (&usize, &Comparison)| {
+        let has_shared_row = sheet.shared_count > 0;
+        let is_subset = has_shared_row && [sheet.line_count, claims.rows.len()].contains(&sheet.shared_count);
+        // A depot that imports each sheet on the next morning has sheets of the day on which the last was booked.
+        let is_next_day = dates.first() == sheet.booked_on.as_ref() && sheet.booked_on < Some(today);
+        let may_be_log = dates.is_empty() || !has_row_dates && remembered_kind.is_none();
+        is_equal(sheet)
+            || index == last_sheet && (is_subset || has_shared_row && may_be_log)
+            || may_correct(sheet) && (remembered_kind != Some(SourceKind::Sheet) || has_shared_row && !is_next_day)
     };
-    let default_kind = remembered_kind.filter(|_| !has_row_dates).unwrap_or(SourceKind::Sheet);
+    let kind = match (answers.source_kind, remembered_kind) {
+        (Some(kind), _) => Some(kind),
+        (None, Some(SourceKind::Log)) if !has_row_dates => remembered_kind,
+        _ if has_only_counts => Some(SourceKind::Sheet),
+        (None, None) if dates.is_empty() => None,
+        _ => (!comparisons.iter().any(is_in_doubt)).then_some(SourceKind::Sheet),
+    };
     choice.is_assumed = answers.source_kind == Some(SourceKind::Correction) && dates.is_empty();
-    let kind = answers.source_kind.or((!is_ambiguous).then_some(default_kind));
-    choice.question = kind.is_none().then(|| ask_for_kind(name, has_row_dates));
+    choice.question = kind.is_none().then(|| ask_for_kind(name, "differs from the last one"));
     match kind {
-        Some(SourceKind::Sheet) if dates.is_empty() && !has_only_counts => choice.previous_sheets = own_sheets,
-        Some(SourceKind::Sheet) => {}
+        // The file may be an earlier sheet that was saved in another form, so its rows are compared with that one's.
+        Some(SourceKind::Sheet) if has_only_counts || has_same_row && !has_other_cells => {}
+        Some(SourceKind::Sheet) => choice.previous_sheets = own_sheets,
         Some(SourceKind::Log) => choice.sheets.extend([last_sheet]),
-        _ => choice.sheets.extend(equal_sheet.filter(|_| last_overlap < Overlap::Subset).or(Some(last_sheet))),
+        _ => {
+            let candidates = comparisons.iter().filter(|&pair| pair.1.shared_count > 0 && is_in_doubt(pair));
+            let best_sheet = candidates.map(|(&index, sheet)| (sheet.shared_count, index)).max();
+            choice.sheets.insert(best_sheet.map_or(last_sheet, |(_, index)| index));
+        }
     }
     choice
 }
 
-fn measure_overlaps(claims: &Claims, lines: &[&BookedLine], name: &SourceName) -> FxHashMap<usize, Overlap> {
+/// Returns whether a row has all cells of one of `lines`, and whether a row has only the fields of one.
+fn compare_cells(claims: &Claims, lines: &[&BookedLine]) -> (bool, bool) {
+    let get_key =
+        |line: &Line| hash_key((line.subject, line.get_base_units(), line.date, line.lot, &line.request.reference));
+    let row_hashes = FxHashSet::from_iter(claims.rows.iter().map(|row| &row.entry.identity.cell_hash));
+    let recorded_lines = lines.iter().filter_map(|booked| Some((booked, booked.source?.row.as_ref()?)));
+    let (kept_lines, lost_lines): (Vec<_>, Vec<_>) = recorded_lines.partition(|(_, hash)| row_hashes.contains(hash));
+    let kept_hashes = FxHashSet::from_iter(kept_lines.iter().map(|(_, hash)| *hash));
+    let lost_keys = FxHashSet::from_iter(lost_lines.iter().flat_map(|(booked, _)| booked.iter_forms().map(get_key)));
+    let mut rows = claims.rows.iter().filter(|row| !kept_hashes.contains(&row.entry.identity.cell_hash));
+    (!kept_hashes.is_empty(), rows.any(|row| lost_keys.contains(&get_key(&row.line))))
+}
+
+fn compare_sheets(claims: &Claims, lines: &[&BookedLine], name: &SourceName) -> FxHashMap<usize, Comparison> {
     let mut row_counts = FxHashMap::<_, usize>::default();
     for row in &claims.rows {
         *row_counts.entry((row.line.subject, row.line.get_base_units())).or_default() += 1;
     }
-    // By sheet: its number of lines, and how many of them recur.
-    let (mut sheet_counts, mut line_counts) =
-        (FxHashMap::<_, (usize, usize)>::default(), FxHashMap::<_, usize>::default());
+    let (mut sheets, mut line_counts) = (FxHashMap::<_, Comparison>::default(), FxHashMap::<_, usize>::default());
     for booked in lines.iter().filter(|booked| !booked.is_detached(&name.hash)) {
         let key = (booked.line.subject, booked.line.get_base_units());
         let occurrence = *line_counts.entry((booked.sheet, key)).and_modify(|count| *count += 1).or_insert(1);
         let recurs = row_counts.get(&key).is_some_and(|&row_count| occurrence <= row_count);
-        let (line_count, shared_count) = sheet_counts.entry(booked.sheet).or_default();
+        let sheet = sheets.entry(booked.sheet.unwrap_or_default()).or_default();
         // The user has reversed the entry of a row that the file corrects.
-        *line_count += usize::from(recurs || booked.submission.state != SubmissionState::Reversed);
-        *shared_count += usize::from(recurs);
+        sheet.line_count += usize::from(recurs || booked.submission.state != SubmissionState::Reversed);
+        sheet.shared_count += usize::from(recurs);
+        sheet.booked_on = sheet.booked_on.max(booked.is_standing().then_some(booked.submission.date));
     }
-    let overlaps = sheet_counts.into_iter().filter_map(|(sheet, (line_count, shared_count))| {
-        let overlap = match (shared_count == line_count, shared_count == claims.rows.len()) {
-            _ if shared_count == 0 => Overlap::None,
-            (true, true) => Overlap::Equal,
-            (false, false) => Overlap::Partial,
-            _ => Overlap::Subset,
-        };
-        Some((sheet?, overlap))
-    });
-    overlaps.collect()
+    sheets
 }
 
-fn ask_for_kind(name: &SourceName, has_row_dates: bool) -> Question {
+fn ask_for_kind(name: &SourceName, relation: &str) -> Question {
     let answers = [
         ("It is a log: each version has the earlier rows again, and adds new ones", "log"),
         ("It is the next sheet: all its rows are new events, and I reverse an entry before I correct its row", "sheet"),
         ("It corrects the earlier file", "correction"),
     ];
-    let answers = answers.into_iter().skip(has_row_dates.into());
-    let relation =
-        if has_row_dates { "has the rows of an earlier one with other dates" } else { "differs from the last one" };
     Question::new(
         "source_kind",
         format!("This file of the source {:?} {relation}, and its rows have no ids. What is it?", name.label),
         answers.map(|(label, kind)| Answer::new(label, json!({"source_kind": kind}))),
+    )
+}
+
+/// A sheet that equals another in every cell needs a name of its own, so that a repetition of its import books nothing.
+fn ask_about_equal_sheet(history: &History, name: &SourceName) -> Question {
+    let labels = FxHashSet::from_iter(history.iter_sources().filter_map(|source| source.name.as_ref()));
+    let label =
+        (2..).map(|number| format!("{}+{number}", name.label)).find(|it| !labels.contains(&SourceName::new(it).hash));
+    let answers = [
+        Answer::new("It is the same file: book only the rows that are missing", json!({"source_kind": "correction"})),
+        Answer::new("It is a second sheet: book all its rows", json!({"source": label, "matching_rows": "book"})),
+    ];
+    Question::new(
+        "equal_sheet",
+        "A file with this name and these cells was imported before. What is this one?",
+        answers,
     )
 }
 

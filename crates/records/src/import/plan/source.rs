@@ -40,7 +40,7 @@ pub struct RowSource {
     /// The hash of the row's fields, which does not depend on the size of a pack.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) content: Option<String>,
-    /// Without an id, the hash of all the row's cells. It tells apart rows with equal fields.
+    /// Without an id, the hash of the row's cells and the file's text. It tells apart rows with equal fields.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) row: Option<String>,
     /// The hash of the row's KoboToolbox UUID.

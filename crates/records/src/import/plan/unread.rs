@@ -35,5 +35,6 @@ pub fn check_unread_parts(
          date, lot or depot, stop: correct the file, or pass --column NAME=FIELD or --date. Can they all be ignored?",
         format_list(open_parts.iter().map(|part| part.description.clone()))
     );
-    Err(Question::new("unread_parts", text, [Answer::new("Yes, none of them changes a row", fields.into())]))
+    let answers = [("Yes, none of them changes a row", fields), ("No: import nothing", Map::new())];
+    Err(Question::new("unread_parts", text, answers.map(|(label, fields)| Answer::new(label, fields.into()))))
 }
