@@ -250,9 +250,11 @@ fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, input: Pl
             let advice = format!("--new-lines {} books it again", row.entry.line);
             plan.messages.add_notice(row.entry.line, format!("ignored: the row is {entry}; {advice}"));
         }
+        let has_corrected_cells =
+            input.answers.source_kind == Some(SourceKind::Correction) && row.has_other_cells(booked);
         let is_recognizable = booked.source.is_some_and(|source| source.name.is_some())
             && !row.is_changed
-            && !(input.answers.source_kind == Some(SourceKind::Correction) && row.has_other_cells(booked))
+            && !has_corrected_cells
             // Other hosts must learn what this one knows of the lost disk.
             && !booked.is_known_to_host_only
             && !(row.is_matching && (row.has_id() || !booked.is_standing()));
