@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde::Serialize;
-use slotledger_ledger::LotCode;
+use slotledger_ledger::{LotCode, Proposal};
 use slotledger_records::archive::{Archive, ArchiveError};
 use slotledger_records::report::{
     DistributionRow, EntryRow, ExceptionRow, ExceptionTotal, Month, MonthReport, MonthlyRow, RecallRow, StockCardRow,
@@ -16,7 +16,6 @@ use slotledger_records::report::{
 };
 use slotledger_records::spreadsheet::SpreadsheetWriter;
 
-use super::admin::describe_proposal;
 use super::verify::open_file;
 use crate::output::{print_diagnostic, print_json};
 use crate::progress::create_progress_bar;
@@ -163,12 +162,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Report::Distribution(selection) => selection.print_report(DistributionRow::COLUMNS, build_distribution_report),
         Report::Exceptions { selection, summary: false } => selection
             .print_report(ExceptionRow::COLUMNS, |archive, month, depot| {
-                build_exception_report(archive, month, depot, describe_proposal)
+                build_exception_report(archive, month, depot, Proposal::describe)
             }),
         Report::Exceptions { selection, summary: true } => {
             selection.print_report(ExceptionTotal::COLUMNS, |archive, month, depot| {
                 let MonthReport { is_complete, rows } =
-                    build_exception_report(archive, month, depot, describe_proposal)?;
+                    build_exception_report(archive, month, depot, Proposal::describe)?;
                 Ok(MonthReport { is_complete, rows: sum_exceptions(&rows, archive.get_catalog()) })
             })
         }

@@ -155,5 +155,8 @@ fn officers_read_units_and_names_that_the_ledger_confirms() {
         let command_line = format!("admin sign altered.json --secret-key {} --output {officer}.sig", key.display());
         expect_success(cluster.run_offline(&command_line));
     }
-    expect_failure(cluster.run_command_line(0, "admin submit altered.json 0.sig 1.sig"), "but in the ledger it means");
+    expect_failure(
+        cluster.run_command_line(0, "admin submit altered.json 0.sig 1.sig"),
+        "other units or names than the ledger's",
+    );
 }

@@ -114,9 +114,9 @@ impl Client {
         self.post("/v1/notes", note, 0)
     }
 
-    /// Returns why the ledger would reject `proposal`, if it would.
-    pub fn predict_proposal(&self, proposal: &Proposal) -> Result<ProposalPrediction, ClientError> {
-        self.post("/v1/admin/predictions", proposal, 0)
+    /// Returns why the ledger would reject one of `proposals`, if it would.
+    pub fn predict_proposals(&self, proposals: &[Proposal]) -> Result<ProposalPrediction, ClientError> {
+        self.post("/v1/admin/predictions", &BTreeMap::from([("proposals", proposals)]), 0)
     }
 
     /// Returns one page of blocks from `from_height`, for [`decode_history`](slotledger_http_api::decode_history).

@@ -9,6 +9,8 @@ use crate::DepotWeight;
 
 /// The largest airtime weight of a depot.
 pub const MAX_WEIGHT: u16 = 1000;
+/// The most coordinators that officers can name.
+pub const MAX_COORDINATOR_COUNT: usize = 16;
 const MIN_MEMBER_COUNT: usize = 4;
 const HASH_DOMAIN: &[u8] = b"slotledger/1/committee";
 
@@ -46,6 +48,9 @@ pub enum CommitteeError {
     /// A removal would leave a committee that tolerates no fault.
     #[error("at least {MIN_MEMBER_COUNT} depots must remain")]
     TooFewMembers,
+    /// The list of coordinators is too long, or names a depot twice.
+    #[error("the coordinators must be at most {MAX_COORDINATOR_COUNT} distinct depots")]
+    InvalidCoordinators,
 }
 
 impl Committee {
@@ -170,6 +175,13 @@ impl Committee {
             weights[index] = weight;
         }
         Self::new(self.public_keys.clone(), weights)
+    }
+
+    /// Checks that `depots` can be the coordinators.
+    pub(crate) fn validate_coordinators(&self, depots: &[NodeIndex]) -> Result<(), CommitteeError> {
+        let indexes: HashSet<_> = depots.iter().map(|&depot| self.get_member_index(depot)).collect::<Result<_, _>>()?;
+        let is_valid = indexes.len() == depots.len() && depots.len() <= MAX_COORDINATOR_COUNT;
+        is_valid.then_some(()).ok_or(CommitteeError::InvalidCoordinators)
     }
 
     fn get_index(&self, depot: NodeIndex) -> Result<usize, CommitteeError> {

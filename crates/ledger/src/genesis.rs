@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use slotledger_crypto::{Digest, PublicKey, Signature};
+use slotledger_crypto::{Digest, NodeIndex, PublicKey, Signature};
 
 use crate::{
     AdminError, Card, Catalog, CatalogError, Committee, CommitteeError, Date, Depot, FIRST_RULE_VERSION, Item,
@@ -41,6 +41,8 @@ pub struct GenesisParameters {
     pub catalog: Catalog,
     /// The signers of administrative operations. Without officers, the settings never change.
     pub officers: Officers,
+    /// The depots that lead in turn, or none for an open election.
+    pub coordinators: Vec<NodeIndex>,
     /// The initial register. While it is empty, every card number is a household of size 1.
     pub households: Register,
     /// The proof of each node's key, then of each officer's. A file after version 1 is refused without them.
@@ -74,6 +76,8 @@ struct GenesisFile {
     #[serde(default, skip_serializing_if = "UtcOffset::is_zero")]
     utc_offset: UtcOffset,
     officers: Officers,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    coordinators: Vec<NodeIndex>,
     nodes: Vec<GenesisNode>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     proofs_of_possession: Vec<Signature>,
@@ -98,9 +102,9 @@ pub enum GenesisError {
     /// A genesis of the first version has a later version's fields.
     #[error("genesis version 1 has no names, months, late issues or cards other than 32-bit numbers")]
     NewerVersionRequired,
-    /// A genesis before version 4 has a time zone.
-    #[error("genesis version {0} has no utc_offset")]
-    UnsupportedUtcOffset(u32),
+    /// A genesis before version 4 has the named field of that version.
+    #[error("genesis version {0} has no {1}")]
+    UnsupportedField(u32, &'static str),
     /// The number of proofs of possession is not the number of keys.
     #[error("proofs_of_possession has {0} proofs; expected {1}, one for each node and officer")]
     WrongProofCount(usize, usize),
@@ -131,6 +135,7 @@ impl GenesisParameters {
             nodes: public_keys.into_iter().map(|public_key| GenesisNode { public_key, weight: 1 }).collect(),
             catalog: Catalog { items, ..Catalog::default() },
             officers: Officers::default(),
+            coordinators: Vec::new(),
             households: Register::default(),
             proofs_of_possession: Vec::new(),
         }
@@ -168,10 +173,22 @@ impl GenesisParameters {
     /// Hashes an explicit list of fields, so that a new field cannot change the identifier of an existing ledger.
     /// A key determines its proof of possession, so the list omits the proofs.
     fn compute_chain_id(&self) -> Digest {
-        let Self { rule_version, name, start_date, nodes, catalog, officers, households, proofs_of_possession: _ } =
-            self;
+        let Self {
+            rule_version,
+            name,
+            start_date,
+            nodes,
+            catalog,
+            officers,
+            coordinators,
+            households,
+            proofs_of_possession: _,
+        } = self;
         let mut input = format!("slotledger/{rule_version}/genesis").into_bytes();
         append_value(&(name, start_date, nodes, catalog, officers, households), &mut input);
+        if !coordinators.is_empty() {
+            append_value(&("coordinators", coordinators), &mut input);
+        }
         blake3::hash(&input).into()
     }
 }
@@ -196,8 +213,12 @@ impl Genesis {
         {
             return Err(GenesisError::NewerVersionRequired);
         }
-        if parameters.rule_version < 4 && !catalog.utc_offset.is_zero() {
-            return Err(GenesisError::UnsupportedUtcOffset(parameters.rule_version));
+        let version_4_fields =
+            [("utc_offset", !catalog.utc_offset.is_zero()), ("coordinators", !parameters.coordinators.is_empty())];
+        if let Some((field, _)) =
+            version_4_fields.into_iter().find(|&(_, is_set)| is_set && parameters.rule_version < 4)
+        {
+            return Err(GenesisError::UnsupportedField(parameters.rule_version, field));
         }
         parameters.catalog.validate()?;
         parameters.officers.validate()?;
@@ -208,6 +229,7 @@ impl Genesis {
         let committee = Committee::new(public_keys, weights)?;
         check_no_negation(committee.public_keys(), "depot")?;
         check_no_negation(&parameters.officers.public_keys, "officer")?;
+        committee.validate_coordinators(&parameters.coordinators)?;
         validate_register(&parameters.households, &committee)?;
         let chain_id = parameters.compute_chain_id();
         Ok(Self { parameters: Arc::new(parameters), committee: Arc::new(committee), chain_id })
@@ -268,6 +290,7 @@ impl TryFrom<GenesisFile> for Genesis {
             late_issues,
             utc_offset,
             officers,
+            coordinators,
             nodes,
             households,
             proofs_of_possession,
@@ -280,6 +303,7 @@ impl TryFrom<GenesisFile> for Genesis {
             nodes,
             catalog,
             officers,
+            coordinators,
             households,
             proofs_of_possession,
         })?;
@@ -304,6 +328,7 @@ impl From<Genesis> for GenesisFile {
             nodes,
             catalog: Catalog { items, recipients, depots, late_issues, utc_offset },
             officers,
+            coordinators,
             households,
             proofs_of_possession,
         } = Arc::unwrap_or_clone(genesis.parameters);
@@ -319,6 +344,7 @@ impl From<Genesis> for GenesisFile {
             late_issues,
             utc_offset,
             officers,
+            coordinators,
             nodes,
             households,
             proofs_of_possession,

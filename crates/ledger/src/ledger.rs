@@ -12,7 +12,7 @@ use crate::{
     Block, BlockError, BlockSalt, Catalog, Committee, Date, EncodedEntry, Execution, Genesis, Header, Outcome,
     RULE_VERSION, apply_salt, hash_effects,
     rules::{self, Executor},
-    state::{DepotRecord, NextRegisterIndex, State},
+    state::{Coordinators, DepotRecord, NextRegisterIndex, State},
 };
 
 const SHARED_EXECUTION_COUNT: usize = 16;
@@ -94,6 +94,14 @@ impl Ledger {
     /// Returns the signers of the next height.
     pub fn committee(&self) -> &Committee {
         &self.state.committee
+    }
+
+    /// Returns the depots that lead in turn from the next height, or none for an open election. A suspended
+    /// coordinator is absent until it is resumed, and one whose key was replaced stays.
+    pub fn list_coordinators(&self) -> Vec<NodeIndex> {
+        let Coordinators(mut depots) = self.state.get(()).unwrap_or_default();
+        depots.retain(|&depot| self.committee().members().contains(depot));
+        depots
     }
 
     /// Returns the items and recipients.

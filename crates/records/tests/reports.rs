@@ -226,7 +226,7 @@ fn a_recall_accounts_for_every_unit_of_a_lot_that_the_ledger_picked() {
     assert_eq!(format_rows("exception,quantity,detail", &exceptions).last().unwrap(), "operation,209,move_stock");
 }
 
-fn get_operation_name(proposal: &Proposal, _: &slotledger_ledger::Catalog) -> String {
+fn get_operation_name(proposal: &Proposal, _: &slotledger_ledger::Labels) -> String {
     proposal.operation.name().to_owned()
 }
 

@@ -7,27 +7,32 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use slotledger_ceremony::files::{Access, create_file, format_json, read_json};
 use slotledger_crypto::{Digest, PublicKey, Signature};
-use slotledger_ledger::{Catalog, Proposal};
+use slotledger_ledger::{AdminError, Bundle, EntryRequest, Labels, Officers, Proposal};
 
-use super::description::describe_proposal;
 use crate::output::{print_json, print_line};
 
-/// Version 1 has no `catalog`.
-pub const PROPOSAL_FILE_VERSION: u32 = 2;
+/// Version 1 has no `labels`.
+const PROPOSAL_FILE_VERSION: u32 = 2;
 pub const SIGNATURE_FILE_VERSION: u32 = 1;
 
 /// Proposals with consecutive nonces.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ProposalFile {
-    pub version: u32,
+    version: u32,
     #[serde(with = "hex")]
     pub chain_id: Digest,
-    pub proposals: Vec<Proposal>,
-    /// The units and names with which officers read the proposals. The fingerprint covers the resulting text, and
-    /// `admin submit` compares it with the text that the ledger's catalog gives.
-    #[serde(default)]
-    pub catalog: Option<Catalog>,
+    proposals: Vec<Proposal>,
+    /// The units and names with which officers read the proposals. With them, the proposals are one [`Bundle`], whose
+    /// signature covers them. Without them, each proposal is signed by itself, and read in base units and indexes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    labels: Option<Labels>,
+}
+
+/// What one signature authorizes.
+pub enum Signable {
+    Proposal(Box<Proposal>),
+    Bundle(Bundle),
 }
 
 /// One officer's signatures, in the order of the proposals.
@@ -39,13 +44,50 @@ pub struct SignatureFile {
     pub signatures: Vec<Signature>,
 }
 
+impl Signable {
+    /// Returns the bytes to sign.
+    pub fn get_message(&self, chain_id: &Digest) -> Vec<u8> {
+        match self {
+            Self::Proposal(proposal) => proposal.get_message(chain_id),
+            Self::Bundle(bundle) => bundle.get_message(chain_id),
+        }
+    }
+
+    pub fn list_proposals(&self) -> Vec<Proposal> {
+        match self {
+            Self::Proposal(proposal) => vec![Proposal::clone(proposal)],
+            Self::Bundle(bundle) => bundle.to_proposals(bundle.nonce),
+        }
+    }
+
+    /// Checks `signatures` against `officers`, and returns the requests to submit.
+    pub fn to_requests(
+        &self,
+        chain_id: &Digest,
+        officers: &Officers,
+        signatures: &[(PublicKey, Signature)],
+    ) -> Result<Vec<EntryRequest>, AdminError> {
+        match self {
+            Self::Proposal(proposal) => {
+                proposal.clone().attach_signatures(chain_id, officers, signatures)?.to_requests()
+            }
+            Self::Bundle(bundle) => {
+                bundle.to_signed_requests(officers.sum_signatures(&bundle.get_message(chain_id), signatures)?)
+            }
+        }
+    }
+}
+
 impl ProposalFile {
+    pub fn new(chain_id: Digest, proposals: Vec<Proposal>, labels: Option<Labels>) -> Self {
+        Self { version: if labels.is_some() { PROPOSAL_FILE_VERSION } else { 1 }, chain_id, proposals, labels }
+    }
+
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let file: Self = read_json(path)?;
         check_version(path, file.version, PROPOSAL_FILE_VERSION)?;
-        let catalog_check = file.catalog.as_ref().map_or(Ok(()), Catalog::validate);
-        catalog_check.with_context(|| format!("the catalog in {} is invalid", path.display()))?;
         ensure!(!file.proposals.is_empty(), "{} has no proposals", path.display());
+        file.list_signables().with_context(|| format!("{} is invalid", path.display()))?;
         Ok(file)
     }
 
@@ -54,17 +96,22 @@ impl ProposalFile {
         self.print(is_json)
     }
 
-    /// Returns the bytes to sign for each proposal.
-    pub fn get_messages(&self) -> impl Iterator<Item = Vec<u8>> {
-        self.proposals.iter().map(|proposal| proposal.get_message(&self.chain_id))
+    pub fn list_signables(&self) -> Result<Vec<Signable>, AdminError> {
+        Ok(match &self.labels {
+            Some(labels) => vec![Signable::Bundle(Bundle::from_proposals(&self.proposals, labels)?)],
+            None => self.proposals.iter().cloned().map(Box::new).map(Signable::Proposal).collect(),
+        })
+    }
+
+    /// Returns the bytes to sign for each of [`ProposalFile::list_signables`].
+    pub fn list_messages(&self) -> Result<Vec<Vec<u8>>, AdminError> {
+        Ok(self.list_signables()?.iter().map(|signable| signable.get_message(&self.chain_id)).collect())
     }
 
     /// Prints what a signature authorizes, and a fingerprint that officers can compare by voice.
     pub fn print(&self, is_json: bool) -> anyhow::Result<()> {
-        let catalog = self.catalog.clone().unwrap_or_default();
-        let lines = Vec::from_iter(self.proposals.iter().map(|proposal| describe_proposal(proposal, &catalog)));
-        let text_bytes = lines.iter().flat_map(|line| line.bytes()).filter(|_| self.catalog.is_some());
-        let digest = blake3::hash(&Vec::from_iter(self.get_messages().flatten().chain(text_bytes)));
+        let lines = self.describe_proposals();
+        let digest = blake3::hash(&self.list_messages()?.concat());
         let fingerprint = digest.as_bytes()[..16].chunks(2).map(hex::encode).collect::<Vec<_>>().join("-");
         let chain_id = hex::encode(self.chain_id);
         if is_json {
@@ -74,6 +121,11 @@ impl ProposalFile {
         }
         print_line(format!("chain {chain_id}\nproposal fingerprint {fingerprint}"))?;
         lines.iter().try_for_each(print_line)
+    }
+
+    fn describe_proposals(&self) -> Vec<String> {
+        let labels = self.labels.clone().unwrap_or_default();
+        self.proposals.iter().map(|proposal| proposal.describe(&labels)).collect()
     }
 }
 
@@ -91,25 +143,22 @@ fn check_version(path: &Path, version: u32, max_version: u32) -> anyhow::Result<
 
 #[cfg(test)]
 mod tests {
-    use slotledger_ledger::Operation;
+    use slotledger_ledger::{Catalog, Operation};
 
     use super::*;
 
-    /// Only `admin submit` compares the file's catalog with the ledger's.
     #[test]
-    #[should_panic(expected = "known bug: a signature does not cover the units and names")]
     fn signature_on_a_text_with_another_unit_is_invalid() {
         let operation = Operation::SetRation { item: "rice".into(), household_limit: Some(9000), period_days: None };
         let proposal = Proposal { nonce: 0, effective_height: 0, operation };
         let [(text, messages), (other_text, other_messages)] = ["kg", "g"].map(|unit| {
             let mut catalog = Catalog::create_sample();
             catalog.items[0].unit = unit.into();
-            let (text, proposals) = (describe_proposal(&proposal, &catalog), vec![proposal.clone()]);
-            let file =
-                ProposalFile { version: PROPOSAL_FILE_VERSION, chain_id: [0; 32], proposals, catalog: Some(catalog) };
-            (text, Vec::from_iter(file.get_messages()))
+            let labels = Labels::collect([&proposal.operation], &catalog);
+            let file = ProposalFile::new([0; 32], vec![proposal.clone()], Some(labels));
+            (file.describe_proposals(), file.list_messages().unwrap())
         });
         assert_ne!(text, other_text);
-        assert_ne!(messages, other_messages, "known bug: a signature does not cover the units and names");
+        assert_ne!(messages, other_messages);
     }
 }

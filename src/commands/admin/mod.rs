@@ -1,6 +1,5 @@
 //! `slotledger admin`.
 
-mod description;
 mod documents;
 mod preconditions;
 mod propose;
@@ -8,7 +7,6 @@ mod sign;
 mod status;
 mod submit;
 
-pub use description::describe_proposal;
 pub use propose::write_proposals;
 
 /// Change the catalog, the register or the committee, with the signatures of enough officers

@@ -21,34 +21,41 @@ pub fn fetch_committee(client: &Client) -> anyhow::Result<Committee> {
     Ok(Committee::new(public_keys, weights)?)
 }
 
-/// Fails with the ledger's reason if it would reject `proposal`, or drop it when it is due.
-pub fn check_prediction(client: &Client, proposal: &Proposal) -> anyhow::Result<()> {
-    let operations = match &proposal.operation {
-        Operation::RegisterHouseholds(lines) => {
-            Vec::from_iter(lines.chunks(MAX_PREDICTED_REGISTRATIONS).map(|it| Operation::RegisterHouseholds(it.into())))
+/// Fails with the ledger's reason if it would reject one of `proposals`, or drop it when it is due.
+pub fn check_prediction(client: &Client, proposals: &[Proposal]) -> anyhow::Result<()> {
+    let bodies = match proposals {
+        [proposal @ Proposal { operation: Operation::RegisterHouseholds(lines), .. }] => {
+            let create_body =
+                |lines: &[_]| vec![Proposal { operation: Operation::RegisterHouseholds(lines.into()), ..*proposal }];
+            lines.chunks(MAX_PREDICTED_REGISTRATIONS).map(create_body).collect()
         }
-        operation => vec![operation.clone()],
+        _ => vec![proposals.to_vec()],
     };
-    for operation in operations {
-        let body = Proposal { operation, ..*proposal };
+    for body in bodies {
         let deadline = Instant::now() + PREDICTION_TIMEOUT;
-        let ProposalPrediction { error } = client.retry_until(deadline, |client| client.predict_proposal(&body))?;
+        let ProposalPrediction { error } = client.retry_until(deadline, |client| client.predict_proposals(&body))?;
         if let Some(error) = error {
-            bail!("the ledger would reject this {}: {error}", proposal.operation.name());
+            bail!("the ledger would reject this {}: {error}", name_proposals(proposals));
         }
     }
     Ok(())
 }
 
-/// Fails unless the nodes that take part now make a quorum after `operation`. A new node can start only after the
+fn name_proposals(proposals: &[Proposal]) -> &'static str {
+    if let [proposal] = proposals { proposal.operation.name() } else { "proposal" }
+}
+
+/// Fails unless the nodes that take part now make a quorum after `proposals`. A new node can start only after the
 /// operation has committed, and officers cannot take an operation back while nothing commits.
-pub fn check_quorum(client: &Client, operation: &Operation) -> anyhow::Result<()> {
-    if operation.rotation().is_none() {
+pub fn check_quorum(client: &Client, proposals: &[Proposal]) -> anyhow::Result<()> {
+    let operations = proposals.iter().map(|proposal| &proposal.operation);
+    let changes = Vec::from_iter(operations.filter(|operation| operation.rotation().is_some()));
+    if changes.is_empty() {
         return Ok(());
     }
     let committee = fetch_committee(client)?;
-    let next_committee = operation.derive_committee(&committee)?;
-    let is_single_resumption = matches!(operation, Operation::ResumeDepots { depots, .. } if depots.len() == 1);
+    let next_committee = changes.iter().try_fold(committee.clone(), |committee, it| it.derive_committee(&committee))?;
+    let is_single_resumption = matches!(changes[..], [Operation::ResumeDepots { depots, .. }] if depots.len() == 1);
     let start = Instant::now();
     let is_working = |health: &DepotHealth| {
         let index = usize::from(health.depot);
@@ -72,7 +79,7 @@ pub fn check_quorum(client: &Client, operation: &Operation) -> anyhow::Result<()
             Instant::now() < deadline,
             "after this {}, a commit needs {} of {} depots, but only {} of them take part now, so nothing would commit. \
              These do not take part: {}. Make one change at a time, and start each depot's node before the next",
-            operation.name(),
+            name_proposals(proposals),
             next_committee.quorum(),
             next_committee.members().len(),
             working_depots.len(),

@@ -39,7 +39,7 @@ pub fn show_proposals(arguments: ShowArguments) -> anyhow::Result<()> {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let file = ProposalFile::read(&arguments.proposal.proposal_path)?;
     let secret_key = read_secret_key(&arguments.secret_key_path)?;
-    let signatures = file.get_messages().map(|message| Scheme::bls().sign(&secret_key, &message)).collect();
+    let signatures = file.list_messages()?.iter().map(|message| Scheme::bls().sign(&secret_key, message)).collect();
     let signature_file =
         SignatureFile { version: SIGNATURE_FILE_VERSION, public_key: secret_key.public_key(), signatures };
     create_file(&arguments.output_path, &format_json(&signature_file)?, Access::Public)?;

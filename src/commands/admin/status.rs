@@ -1,8 +1,7 @@
 //! `slotledger admin status`.
 
-use slotledger_ledger::AdminView;
+use slotledger_ledger::{AdminView, Labels};
 
-use super::description::describe_proposal;
 use crate::connection::ConnectionArguments;
 use crate::output::{print_json, print_line};
 
@@ -23,15 +22,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return print_json(&reply);
     }
     print_line(format!("height {}", reply.height))?;
-    let AdminView { officers, next_nonce, registered_count, scheduled, results, .. } = reply.content;
+    let AdminView { officers, next_nonce, registered_count, scheduled, results, coordinators, .. } = reply.content;
     print_line(format!("{} of {} officers must sign", officers.threshold, officers.public_keys.len()))?;
     print_line(format!("{registered_count} registered households\nnext nonce {next_nonce}"))?;
+    let catalog = client.get_catalog()?;
+    if !coordinators.is_empty() {
+        let names = Vec::from_iter(coordinators.into_iter().map(|depot| catalog.get_depot_name(depot)));
+        print_line(format!("coordinators: {}", names.join(", ")))?;
+    }
     for result in results {
         let outcome = result.error.map_or("applied".to_owned(), |error| format!("dropped ({error})"));
         print_line(format!("nonce {}: {} {outcome} at height {}", result.nonce, result.operation, result.height))?;
     }
-    let catalog = client.get_catalog()?;
-    scheduled
-        .iter()
-        .try_for_each(|proposal| print_line(format!("scheduled: {}", describe_proposal(proposal, &catalog))))
+    let labels = Labels::collect(scheduled.iter().map(|proposal| &proposal.operation), &catalog);
+    scheduled.iter().try_for_each(|proposal| print_line(format!("scheduled: {}", proposal.describe(&labels))))
 }

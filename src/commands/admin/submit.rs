@@ -7,10 +7,8 @@ use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use slotledger_client::{Client, EntryReply, EntryStatus};
 use slotledger_crypto::{Digest, PublicKey, Scheme, Signature};
-use slotledger_ledger::{Catalog, Proposal};
 
-use super::description::{describe_effective_time, describe_proposal};
-use super::documents::{ProposalFile, SignatureFile};
+use super::documents::{ProposalFile, Signable, SignatureFile};
 use super::preconditions::check_quorum;
 use crate::bulk_submission::{TimeoutArguments, commit_in_order};
 use crate::connection::ConnectionArguments;
@@ -46,63 +44,63 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         "the proposal belongs to chain {chain_id}, and the node to another"
     );
     let mut results = Vec::new();
-    for (index, proposal) in file.proposals.into_iter().enumerate() {
-        let (nonce, operation, effective_height) =
-            (proposal.nonce, proposal.operation.name(), proposal.effective_height);
-        let effective_time = describe_effective_time(&proposal);
+    let mut drop_causes = Vec::new();
+    for (index, signable) in file.list_signables()?.iter().enumerate() {
+        let proposals = signable.list_proposals();
         let signatures: Vec<_> = signature_files.iter().map(|file| (file.public_key, file.signatures[index])).collect();
-        let reply = commit_proposal(
-            &client,
-            (&file.chain_id, file.catalog.as_ref()),
-            proposal,
-            &signatures,
-            &arguments.timeout,
-        );
-        let height =
-            reply.with_context(|| format!("{operation} with nonce {nonce} is not confirmed"))?.height.unwrap_or(0);
-        if !arguments.json {
-            let schedule = (effective_height > height).then(|| format!(", effective {effective_time}"));
-            print_line(format!(
-                "nonce {nonce}: {operation} committed at height {height}{}",
-                schedule.unwrap_or_default()
-            ))?;
+        let reply = commit_signable(&client, &file.chain_id, signable, &signatures, &arguments.timeout);
+        let describe_failure =
+            || format!("{} with nonce {} is not confirmed", proposals[0].operation.name(), proposals[0].nonce);
+        let height = reply.with_context(describe_failure)?.height.unwrap_or(0);
+        let ledger_results =
+            client.retry_until(arguments.timeout.compute_deadline(), Client::get_admin_view)?.content.results;
+        for proposal in proposals {
+            let (nonce, operation, effective_height) =
+                (proposal.nonce, proposal.operation.name(), proposal.effective_height);
+            let result = ledger_results.iter().find(|result| (result.nonce, result.height) == (nonce, height));
+            if let Some(error) = result.and_then(|result| result.error.as_ref()) {
+                drop_causes.push(format!("{operation} with nonce {nonce} was dropped: {error}"));
+                continue;
+            }
+            if !arguments.json {
+                let schedule =
+                    (effective_height > height).then(|| format!(", effective {}", proposal.describe_effective_time()));
+                print_line(format!(
+                    "nonce {nonce}: {operation} committed at height {height}{}",
+                    schedule.unwrap_or_default()
+                ))?;
+            }
+            results.push(
+                json!({"nonce": nonce, "operation": operation, "height": height, "effective_height": effective_height}),
+            );
         }
-        results.push(
-            json!({"nonce": nonce, "operation": operation, "height": height, "effective_height": effective_height}),
-        );
     }
-    if arguments.json { print_json(&results) } else { Ok(()) }
+    if arguments.json {
+        print_json(&results)?;
+    }
+    ensure!(drop_causes.is_empty(), "{}", drop_causes.join("; "));
+    Ok(())
 }
 
 /// Verifies each file by itself, so that an error names the file.
 fn read_signature_files(paths: &[PathBuf], proposal_file: &ProposalFile) -> anyhow::Result<Vec<SignatureFile>> {
+    let messages = proposal_file.list_messages()?;
     let read_file = |path: &PathBuf| {
         let file = SignatureFile::read(path)?;
-        let mut pairs = proposal_file.get_messages().zip(&file.signatures);
-        let is_valid = file.signatures.len() == proposal_file.proposals.len()
-            && pairs.all(|(message, signature)| Scheme::bls().verify(&file.public_key, &message, signature));
+        let mut pairs = messages.iter().zip(&file.signatures);
+        let is_valid = file.signatures.len() == messages.len()
+            && pairs.all(|(message, signature)| Scheme::bls().verify(&file.public_key, message, signature));
         ensure!(is_valid, "{} is not a signature on this proposal file", path.display());
         Ok(file)
     };
     paths.iter().map(read_file).collect()
 }
 
-/// Fails unless officers who read `proposal` with `signed_catalog` saw the ledger's own units and names.
-fn check_description(client: &Client, proposal: &Proposal, signed_catalog: &Catalog) -> anyhow::Result<()> {
-    let [signed_text, actual_text] =
-        [signed_catalog, &client.get_catalog()?].map(|catalog| describe_proposal(proposal, catalog));
-    ensure!(
-        signed_text == actual_text,
-        "the officers read {signed_text:?}, but in the ledger it means {actual_text:?}; propose it again"
-    );
-    Ok(())
-}
-
-/// Returns the applied reply of the proposal's last fragment.
-fn commit_proposal(
+/// Returns the applied reply of the last fragment of `signable`.
+fn commit_signable(
     client: &Client,
-    (chain_id, signed_catalog): (&Digest, Option<&Catalog>),
-    proposal: Proposal,
+    chain_id: &Digest,
+    signable: &Signable,
     signatures: &[(PublicKey, Signature)],
     timeout: &TimeoutArguments,
 ) -> anyhow::Result<EntryReply> {
@@ -121,16 +119,16 @@ fn commit_proposal(
             _ => attempt += 1,
         }
     }
-    let next_nonce = view.next_nonce;
+    let (next_nonce, proposals) = (view.next_nonce, signable.list_proposals());
     ensure!(
-        proposal.nonce == next_nonce,
+        proposals[0].nonce == next_nonce,
         "the ledger expects nonce {next_nonce}; see `admin status`, and propose again if needed"
     );
-    if let Some(signed_catalog) = signed_catalog {
-        check_description(client, &proposal, signed_catalog)?;
+    if let Signable::Bundle(bundle) = signable {
+        bundle.verify_labels(&client.get_catalog()?)?;
     }
-    check_quorum(client, &proposal.operation)?;
-    let requests = proposal.attach_signatures(chain_id, &view.officers, signatures)?.to_requests()?;
+    check_quorum(client, &proposals)?;
+    let requests = signable.to_requests(chain_id, &view.officers, signatures)?;
     let ids: Vec<_> = (0..requests.len()).rev().map(|remaining_count| format_id(attempt, remaining_count)).collect();
     let entries: Vec<_> = ids.iter().map(String::as_str).zip(&requests).collect();
     let mut replies = commit_in_order(client, &entries, timeout, |index| format!("fragment {index}"))?;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use slotledger_ceremony::files::read_toml;
@@ -34,6 +34,9 @@ pub struct Arguments {
     /// The number of officers who must sign an administrative operation
     #[arg(long, value_name = "COUNT")]
     threshold: usize,
+    /// The depots that lead in turn, by name or index [default: the leader is elected among all]
+    #[arg(long, value_name = "DEPOT", num_args = 1..)]
+    coordinators: Vec<String>,
     /// The first day of the first ration period
     #[arg(long, value_name = "YYYY-MM-DD")]
     start_date: Date,
@@ -74,12 +77,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let catalog = Catalog { items, recipients, depots, late_issues, utc_offset };
     let households = arguments.register_path.map(|path| arguments.register_format.read_register(&path, &catalog));
     let households = households.transpose()?.unwrap_or_default();
+    let find_depot = |text: &String| {
+        let depot = catalog.find_depot(text).filter(|&depot| usize::from(depot) < depot_count);
+        depot.with_context(|| format!("--coordinators: no depot has the name or index {text:?}"))
+    };
+    let coordinators = arguments.coordinators.iter().map(find_depot).collect::<Result<_, _>>()?;
     let household_count = households.len();
     let depot_names = Vec::from_iter(catalog.depots.iter().map(|depot| format!(" ({})", depot.name)));
     let genesis = Genesis::from_parameters(GenesisParameters {
         name: arguments.name,
         start_date: arguments.start_date,
         catalog,
+        coordinators,
         households: households.into(),
         ..GenesisParameters::from_proven_keys(
             &read_public_keys(&depot_key_paths)?,

@@ -1,10 +1,10 @@
 //! Officers, proofs of possession and link key rotations.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{
-    Aggregate, Digest, LinkKey, LinkKeyEnvelope, PublicKey, Scheme, SecretKey, Signature, seal_link_key,
+    Aggregate, Digest, LinkKey, LinkKeyEnvelope, NodeIndex, PublicKey, Scheme, SecretKey, Signature, seal_link_key,
 };
 
 use super::AdminError;
@@ -70,6 +70,29 @@ impl Officers {
             )));
         }
         Ok(())
+    }
+
+    /// Returns the index of the officer with `public_key`.
+    pub fn find_index(&self, public_key: &PublicKey) -> Result<NodeIndex, AdminError> {
+        let index = self.public_keys.iter().position(|officer_key| officer_key == public_key);
+        Ok(index.ok_or_else(|| AdminError::Invalid(format!("{public_key:?} is not an officer's key")))? as NodeIndex)
+    }
+
+    /// Checks `signatures` on `message` and sums them. A second signature of one officer is ignored.
+    pub fn sum_signatures(
+        &self,
+        message: &[u8],
+        signatures: &[(PublicKey, Signature)],
+    ) -> Result<Aggregate, AdminError> {
+        let mut signatures_by_officer = BTreeMap::new();
+        for (public_key, signature) in signatures {
+            signatures_by_officer.entry(self.find_index(public_key)?).or_insert(signature);
+        }
+        let scheme = Scheme::bls();
+        // Without a sum, the all-zero placeholder lets verification name the cause.
+        let signature = scheme.add(signatures_by_officer.values().copied()).unwrap_or(Signature([0; Signature::BYTES]));
+        let aggregate = Aggregate { signers: signatures_by_officer.into_keys().collect(), signature };
+        self.verify_aggregate(&scheme, message, &aggregate).map(|()| aggregate)
     }
 
     /// Checks that at least `threshold` officers signed `message`.

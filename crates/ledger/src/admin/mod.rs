@@ -1,22 +1,31 @@
 //! Administrative operations, which m of n officers sign.
 //!
-//! One officer writes a [`Proposal`], enough officers sign [`Proposal::get_message`], and any depot submits the
-//! [`SignedProposal`] as a sequence of `admin` entries.
+//! Someone writes a [`Bundle`] of operations, enough officers sign it, and any depot submits it as a sequence of
+//! `admin` entries. Before rule version 4, officers sign a single [`Proposal`].
 
+mod bundle;
+mod description;
 mod keys;
+mod labels;
+mod log;
+mod message;
 mod operation;
 mod proposal;
 mod update;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::keys::check_no_negation;
 pub use self::{
+    bundle::{BUNDLE_RULE_VERSION, Bundle, MAX_BUNDLE_OPERATIONS},
     keys::{LinkKeyRotation, Officers, ProvenKey},
+    labels::{ItemLabel, Labels, LabelsHash},
+    log::{Authorization, OperationLog},
+    message::MAX_OPERATION_BYTES,
     operation::{DepotLimits, DepotWeight, Operation, Registration},
-    proposal::{MAX_OPERATION_BYTES, Proposal, SignedProposal},
+    proposal::{Proposal, SignedProposal},
     update::{CurrentSettings, ItemUpdate, UPDATE_RULE_VERSION, Update},
 };
+pub(crate) use self::{keys::check_no_negation, message::AdminMessage};
 use crate::{CatalogError, CommitteeError};
 
 /// Why an operation is not applied. New variants are appended, because stored outcomes refer to them by position.
@@ -46,6 +55,8 @@ pub enum AdminError {
     Invalid(String),
     #[error("the operation needs rule version 2, which starts once a quorum of the depots has upgraded")]
     NewerRulesRequired,
+    #[error("the proposal shows other units or names than the ledger's catalog has; propose it again")]
+    OtherLabels,
 }
 
 impl From<CatalogError> for AdminError {

@@ -5,7 +5,8 @@ use slotledger_crypto::NodeIndex;
 
 use super::{AdminError, LinkKeyRotation, MAX_OPERATION_BYTES, ProvenKey, Update};
 use crate::{
-    Card, Catalog, Committee, Date, Item, LateIssuePolicy, LotCode, REGISTER_INDEX_BASE, Recipient, state::encode_value,
+    Card, Catalog, Committee, Date, FIRST_RULE_VERSION, Item, LateIssuePolicy, LotCode, REGISTER_INDEX_BASE, Recipient,
+    state::encode_value,
 };
 
 /// More than the version, the signatures and the other fields of a proposal take.
@@ -223,6 +224,11 @@ pub enum Operation {
         #[serde(default)]
         items: Vec<String>,
     },
+    /// Names the depots that lead in turn. It needs rule version 4.
+    SetCoordinators {
+        /// The depots in order, or none for an open election.
+        depots: Vec<NodeIndex>,
+    },
 }
 
 impl Operation {
@@ -247,6 +253,21 @@ impl Operation {
         operations
     }
 
+    /// Returns the earliest rule version that has this operation.
+    pub fn get_rule_version(&self) -> u32 {
+        match self {
+            Self::Update(update) => update.get_rule_version(),
+            Self::MoveStatedStock { .. } | Self::SetCoordinators { .. } => 4,
+            _ if self.is_released() => FIRST_RULE_VERSION,
+            _ => 2,
+        }
+    }
+
+    /// Returns whether the operation moves a depot's stock.
+    pub fn is_stock_move(&self) -> bool {
+        matches!(self, Self::MoveStock { .. } | Self::MoveStatedStock { .. })
+    }
+
     /// Returns whether the first rule version has this operation.
     pub fn is_released(&self) -> bool {
         match self {
@@ -263,6 +284,7 @@ impl Operation {
             | Self::SetDepotName { .. }
             | Self::SetLateIssues(_)
             | Self::SetDepotLimits(_)
+            | Self::SetCoordinators { .. }
             | Self::Update(_) => false,
             _ => true,
         }

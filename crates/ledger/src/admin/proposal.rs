@@ -1,18 +1,11 @@
 //! Signing an operation and splitting it into entries.
 
 use serde::{Deserialize, Serialize};
-use slotledger_crypto::{Aggregate, Digest, NodeIndex, PublicKey, Scheme, Signature};
+use slotledger_crypto::{Aggregate, Digest, PublicKey, Signature};
 
-use super::{AdminError, Officers, Operation};
-use crate::{
-    Catalog, Date, EntryKind, EntryRequest, Fragment, MAX_FRAGMENT_BYTES,
-    certificate::{take_aggregate, write_aggregate},
-    state::{append_value, encode_value},
-};
+use super::{AdminError, Officers, Operation, message::AdminMessage};
+use crate::{Catalog, Date, EntryRequest, state::encode_value};
 
-/// The largest encoded [`SignedProposal`].
-pub const MAX_OPERATION_BYTES: usize = 256 * MAX_FRAGMENT_BYTES;
-const FORMAT_VERSION: u8 = 1;
 /// An `effective_height` from this value on, which no ledger reaches, is this value plus the days since 1970.
 const EFFECTIVE_DATE_BASE: u64 = 1_000_000_000_000_000;
 const SIGNATURE_DOMAIN: &[u8] = b"slotledger/1/admin";
@@ -66,7 +59,8 @@ impl Proposal {
         }
     }
 
-    /// Returns the bytes that officers sign, always with [`Scheme::bls`].
+    /// Returns the bytes that officers sign, always with [`slotledger_crypto::Scheme::bls`]. They cover no
+    /// [`super::Labels`], so officers must read the proposal without any.
     pub fn get_message(&self, chain_id: &Digest) -> Vec<u8> {
         Self::create_message(chain_id, &encode_value(self))
     }
@@ -82,52 +76,30 @@ impl Proposal {
         officers: &Officers,
         signatures: &[(PublicKey, Signature)],
     ) -> Result<SignedProposal, AdminError> {
-        let mut signatures_by_officer = std::collections::BTreeMap::new();
-        for (public_key, signature) in signatures {
-            let index = officers.public_keys.iter().position(|officer_key| officer_key == public_key);
-            let index = index.ok_or_else(|| AdminError::Invalid(format!("{public_key:?} is not an officer's key")))?;
-            signatures_by_officer.entry(index as NodeIndex).or_insert(signature);
-        }
-        let scheme = Scheme::bls();
-        // Without a sum, the all-zero placeholder lets verification name the cause.
-        let signature = scheme.add(signatures_by_officer.values().copied()).unwrap_or(Signature([0; Signature::BYTES]));
-        let aggregate = Aggregate { signers: signatures_by_officer.into_keys().collect(), signature };
-        officers.verify_aggregate(&scheme, &self.get_message(chain_id), &aggregate)?;
+        let aggregate = officers.sum_signatures(&self.get_message(chain_id), signatures)?;
         Ok(SignedProposal { proposal: self, aggregate })
+    }
+
+    /// Decodes the postcard form `body`.
+    pub(crate) fn from_body(body: &[u8]) -> Result<Self, AdminError> {
+        match postcard::take_from_bytes(body) {
+            Ok((proposal, [])) => Ok(proposal),
+            _ => Err(AdminError::Malformed),
+        }
     }
 }
 
 impl SignedProposal {
     /// Returns the `admin` requests to submit, in this order, at one depot. The last one's outcome is the operation's.
     pub fn to_requests(&self) -> Result<Vec<EntryRequest>, AdminError> {
-        let mut bytes = vec![FORMAT_VERSION];
-        write_aggregate(&self.aggregate, &mut bytes);
-        append_value(&self.proposal, &mut bytes);
-        let last_index =
-            u8::try_from((bytes.len() - 1) / MAX_FRAGMENT_BYTES).map_err(|_| AdminError::TooLarge(bytes.len()))?;
-        let create_request = |(data, index): (&[u8], u8)| EntryRequest {
-            fragment: Some(Fragment { index, last_index, data: data.to_vec() }),
-            ..EntryRequest::new(EntryKind::Admin)
-        };
-        Ok(bytes.chunks(MAX_FRAGMENT_BYTES).zip(0..=last_index).map(create_request).collect())
+        AdminMessage::SignedProposal { aggregate: self.aggregate, body: &encode_value(&self.proposal) }.to_requests()
     }
 
     /// Decodes the concatenated data of all fragments. It does not verify the signatures.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, AdminError> {
-        Self::decode_authorized(bytes, |_, _| Ok(()))
-    }
-
-    /// Decodes the proposal only after `authorize` accepts its bytes, because decoding many keys is slow.
-    pub(crate) fn decode_authorized(
-        bytes: &[u8],
-        authorize: impl FnOnce(&Aggregate, &[u8]) -> Result<(), AdminError>,
-    ) -> Result<Self, AdminError> {
-        let mut body = bytes.strip_prefix(&[FORMAT_VERSION]).ok_or(AdminError::Malformed)?;
-        let aggregate = take_aggregate(&mut body).map_err(|_| AdminError::Malformed)?;
-        authorize(&aggregate, body)?;
-        match postcard::take_from_bytes(body) {
-            Ok((proposal, [])) => Ok(Self { proposal, aggregate }),
-            _ => Err(AdminError::Malformed),
-        }
+        let AdminMessage::SignedProposal { aggregate, body } = AdminMessage::decode(bytes)? else {
+            return Err(AdminError::Malformed);
+        };
+        Ok(Self { proposal: Proposal::from_body(body)?, aggregate })
     }
 }

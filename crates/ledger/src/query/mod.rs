@@ -124,6 +124,10 @@ pub struct AdminView {
     /// The daily limits of every depot.
     #[serde(default)]
     pub depot_limits: DepotLimits,
+    /// The depots that lead in turn; empty for an open election.
+    #[serde(default)]
+    #[schema(value_type = Vec<u16>)]
+    pub coordinators: Vec<NodeIndex>,
     /// The `effective_height` for a proposal with `next_nonce` that applies at once. It is above 0 only for the first
     /// operation after an upgrade to rule version 3.
     #[serde(default, skip_serializing_if = "is_zero")]
@@ -230,6 +234,7 @@ impl Ledger {
                 .map(|(depot, SuspendedDepot { weight })| DepotWeight { depot, weight })
                 .collect(),
             depot_limits: self.state.settings.depot_limits,
+            coordinators: self.list_coordinators(),
             min_effective_height: if self.rule_version() == 3 {
                 self.create_executor().get_min_effective_height()
             } else {

@@ -1,8 +1,11 @@
 //! Reassembly, authorization and scheduling of administrative operations.
 
+use slotledger_crypto::Aggregate;
+
 use super::Executor;
 use crate::{
-    AdminError, Date, Fragment, Officers, Operation, OperationResult, Proposal, SignedProposal,
+    AdminError, Bundle, Date, Fragment, Officers, OperationResult, Proposal,
+    admin::AdminMessage,
     state::{FragmentRecord, ScheduledProposal},
 };
 
@@ -32,7 +35,7 @@ impl Executor<'_> {
         }
         let stored_fragments = self.transaction.scan::<FragmentRecord>((self.depot, 0)..=(self.depot, u8::MAX));
         let bytes: Vec<u8> = stored_fragments.take(index.into()).flat_map(|(_, record)| record.0).chain(data).collect();
-        self.execute_proposal(&bytes)?;
+        self.execute_message(&bytes)?;
         self.delete_fragments(stored_count);
         self.depot_record.expected_fragment = None;
         self.has_failed_authorization = false;
@@ -83,20 +86,41 @@ impl Executor<'_> {
         Ok(())
     }
 
-    fn execute_proposal(&mut self, bytes: &[u8]) -> Result<(), AdminError> {
-        let SignedProposal { proposal, .. } = SignedProposal::decode_authorized(bytes, |aggregate, body| {
-            let officers: Officers = self.transaction.get(()).unwrap_or_default();
-            officers.verify_aggregate(self.scheme, &Proposal::create_message(&self.chain_id, body), aggregate)
-        })?;
+    fn execute_message(&mut self, bytes: &[u8]) -> Result<(), AdminError> {
+        if let Some(proposals) = self.replayed_proposals.take() {
+            self.replay_proposals(&proposals);
+            return Ok(());
+        }
+        match AdminMessage::decode(bytes)? {
+            AdminMessage::SignedProposal { aggregate, body } => {
+                self.verify_officers(&Proposal::create_message(&self.chain_id, body), &aggregate)?;
+                self.execute_proposal(Proposal::from_body(body)?)
+            }
+            _ if self.has_frozen_rules() => Err(AdminError::Malformed),
+            AdminMessage::SignedBundle { aggregate, body } => {
+                self.verify_officers(&Bundle::create_message(&self.chain_id, body), &aggregate)?;
+                let bundle = Bundle::from_body(body)?;
+                self.check_nonce(bundle.nonce)?;
+                self.execute_bundle(&bundle)
+            }
+        }
+    }
+
+    fn verify_officers(&self, message: &[u8], aggregate: &Aggregate) -> Result<(), AdminError> {
+        self.transaction.get::<Officers>(()).unwrap_or_default().verify_aggregate(self.scheme, message, aggregate)
+    }
+
+    fn check_nonce(&self, actual: u64) -> Result<(), AdminError> {
+        let expected = self.globals.next_nonce;
+        (actual == expected).then_some(()).ok_or(AdminError::WrongNonce { expected, actual })
+    }
+
+    fn execute_proposal(&mut self, proposal: Proposal) -> Result<(), AdminError> {
         // The software of earlier versions cannot decode it.
-        if matches!(&proposal.operation, Operation::Update(it) if it.get_rule_version() > self.parent.rule_version)
-            || self.has_frozen_rules() && matches!(proposal.operation, Operation::MoveStatedStock { .. })
-        {
+        if proposal.operation.get_rule_version() > self.parent.rule_version.max(2) {
             return Err(AdminError::Malformed);
         }
-        if proposal.nonce != self.globals.next_nonce {
-            return Err(AdminError::WrongNonce { expected: self.globals.next_nonce, actual: proposal.nonce });
-        }
+        self.check_nonce(proposal.nonce)?;
         if self.has_released_rules() && !proposal.operation.is_released() {
             return Err(AdminError::NewerRulesRequired);
         }
@@ -126,7 +150,7 @@ impl Executor<'_> {
         if proposal.effective_height <= self.height || is_date_reached {
             self.apply_proposal(proposal)?;
             self.record_result(proposal, None);
-        } else if matches!(proposal.operation, Operation::MoveStock { .. } | Operation::MoveStatedStock { .. }) {
+        } else if proposal.operation.is_stock_move() {
             // Every movement belongs to an entry.
             return Err(AdminError::Invalid("move_stock cannot be scheduled".to_owned()));
         } else {
@@ -150,7 +174,7 @@ impl Executor<'_> {
         self.transaction.put(proposal.nonce % RETAINED_RESULT_COUNT, &self.create_result(proposal, error));
     }
 
-    fn create_result(&self, proposal: &Proposal, error: Option<AdminError>) -> OperationResult {
+    pub(super) fn create_result(&self, proposal: &Proposal, error: Option<AdminError>) -> OperationResult {
         let (nonce, operation) = (proposal.nonce, proposal.operation.name().to_owned());
         let error = error.map(|error| error.to_string());
         OperationResult { nonce, operation, height: self.height, error }

@@ -3,6 +3,7 @@
 mod activation;
 mod allowances;
 mod authorization;
+mod bundles;
 mod calendar;
 mod cards;
 mod compaction;
@@ -38,7 +39,7 @@ mod waybills;
 
 use std::sync::Arc;
 
-use slotledger_crypto::{Digest, NodeIndex, Scheme};
+use slotledger_crypto::{Digest, NodeIndex, NodeSet, Scheme};
 
 pub(crate) use self::{
     allowances::Allowance,
@@ -51,10 +52,10 @@ pub use self::{
 };
 use crate::{
     Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
-    OperationResult, Outcome, Rejection,
+    OperationResult, Outcome, Proposal, Rejection,
     state::{
-        CalendarRecord, DepotRecord, Globals, LinkKeyRecord, Parcel, RuleVersion, Settings, State, Stock, Transaction,
-        Trie,
+        CalendarRecord, Coordinators, DepotRecord, Globals, LinkKeyRecord, Parcel, RuleVersion, Settings, State, Stock,
+        Transaction, Trie,
     },
 };
 
@@ -104,6 +105,10 @@ pub(crate) struct Executor<'a> {
     has_announcement: bool,
     /// The result of the executing entry's operation, if that was authorized and rejected. It survives the rollback.
     rejected_operation: Option<OperationResult>,
+    /// The depots whose node a bundle of this block has evicted, and whose later entries it thus could not undo.
+    evicted_depots: NodeSet,
+    /// In a [`RegisterHistory`], the operations that the executing entry is known to have authorized.
+    replayed_proposals: Option<Vec<Proposal>>,
 }
 
 /// Returns the state at height 0.
@@ -125,6 +130,9 @@ pub(crate) fn create_genesis_state(genesis: &Genesis) -> State {
     transaction.put((), genesis.catalog());
     transaction.put((), genesis.committee());
     transaction.put((), &parameters.officers);
+    if !parameters.coordinators.is_empty() {
+        transaction.put((), &Coordinators(parameters.coordinators.clone()));
+    }
     for (index, item) in (0..).zip(&genesis.catalog().items).filter(|(_, item)| item.opening_stock > 0) {
         let stock = Stock { parcels: vec![Parcel { lot: None, quantity: item.opening_stock }], ..Stock::default() };
         for depot in genesis.committee().members().iter() {
@@ -183,6 +191,8 @@ impl<'a> Executor<'a> {
             has_failed_authorization: false,
             has_announcement: false,
             rejected_operation: None,
+            evicted_depots: NodeSet::new(),
+            replayed_proposals: None,
         }
     }
 
@@ -276,6 +286,7 @@ impl<'a> Executor<'a> {
         {
             return Err(Rejection::NewerRulesRequired);
         }
+        self.check_not_evicted(&entry)?;
         let submitter_name = submitter.map(|submitter| self.record_submitter(submitter)).transpose()?;
         if self.has_frozen_rules() {
             self.ignores_later_counts = entry.ignores_later_counts();

@@ -10,7 +10,7 @@ use crate::{
     Update,
     admin::check_no_negation,
     request::matches_unit,
-    state::{DisabledLateIssues, RecalledLots, Stock},
+    state::{Coordinators, DisabledLateIssues, RecalledLots, Stock},
 };
 
 const MAX_RECALLED_LOTS: usize = 256;
@@ -92,6 +92,13 @@ impl Executor<'_> {
             }
             Operation::CancelScheduled { nonce, effective_height } => {
                 self.cancel_operation(*nonce, *effective_height)?
+            }
+            Operation::SetCoordinators { depots } => {
+                // A former list may name a depot that has since left the committee.
+                if !self.is_restoring_setting {
+                    self.committee.validate_coordinators(depots)?;
+                }
+                self.transaction.put((), &Coordinators(depots.clone()));
             }
             Operation::SetWeight { .. }
             | Operation::ReplaceKey { .. }

@@ -8,7 +8,7 @@ use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
 use super::{Executor, create_genesis_state};
 use crate::{
-    Batch, Block, Card, CardNumber, EncodedEntry, Entry, Genesis, OperationResult,
+    Authorization, Batch, Block, Card, CardNumber, EncodedEntry, Entry, Genesis, OperationResult,
     state::{CardRecord, Household, ReplacementOrigin, ScheduledProposal, State},
 };
 
@@ -23,8 +23,8 @@ pub struct RegisterEntry {
     pub depot: NodeIndex,
     /// The entry.
     pub entry: Entry,
-    /// For the last fragment of an operation, that operation's nonce.
-    pub nonce: Option<u64>,
+    /// For the last fragment of an operation, what it has authorized.
+    pub authorization: Option<Authorization>,
     /// For a reversal, the position of its target.
     pub target_time: Option<EntryTime>,
 }
@@ -191,8 +191,10 @@ impl RegisterHistory {
                 }
             }
             // An operation on stock or collections fails here, and one that the ledger rejected is absent.
-            if let Some(nonce) = entries.get(step_index).and_then(|entry| entry.nonce) {
-                (executor.globals.next_nonce, executor.has_failed_authorization) = (nonce, false);
+            let authorization = entries.get(step_index).and_then(|entry| entry.authorization.as_ref());
+            executor.replayed_proposals = authorization.filter(|it| it.is_bundle).map(|it| it.proposals.clone());
+            if let Some(proposal) = authorization.and_then(|it| it.proposals.first()) {
+                (executor.globals.next_nonce, executor.has_failed_authorization) = (proposal.nonce, false);
             }
         });
         let replacements =

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Executor;
 use crate::{
     AdminError, Card, Catalog, ItemUpdate, Operation, Recipient, RecipientKind, Update,
-    state::{RecalledLots, Setting, SettingValue},
+    state::{Coordinators, RecalledLots, Setting, SettingValue},
 };
 
 impl Executor<'_> {
@@ -89,6 +89,7 @@ impl Executor<'_> {
             }
             Operation::SetDepotName { depot, .. } => vec![Setting::DepotName(depot)],
             Operation::SetWeight { depot, .. } => vec![Setting::Weight(depot)],
+            Operation::SetCoordinators { .. } => vec![Setting::Coordinators],
             _ => Vec::new(),
         }
     }
@@ -161,6 +162,10 @@ impl Executor<'_> {
             Setting::Weight(depot) => {
                 let is_member = self.committee.members().contains(depot);
                 return is_member.then(|| Operation::SetWeight { depot, weight: self.committee.get_weight(depot) });
+            }
+            Setting::Coordinators => {
+                let Coordinators(depots) = self.transaction.get(()).unwrap_or_default();
+                return Some(Operation::SetCoordinators { depots });
             }
             Setting::LateIssues if self.catalog.late_issues.is_none() => return Some(Operation::SetLateIssues(None)),
             Setting::LateIssues | Setting::LateIssueAge | Setting::LateIssueCount | Setting::LateIssueHomeDepot => {

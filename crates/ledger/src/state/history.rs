@@ -116,6 +116,7 @@ pub(crate) enum Setting {
     Recall(ItemIndex, LotCode),
     DepotName(NodeIndex),
     Weight(NodeIndex),
+    Coordinators,
 }
 
 /// A setting with the operation that gives it a value, or `None` if it has none.

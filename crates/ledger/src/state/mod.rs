@@ -1,5 +1,6 @@
 //! The ledger's state: typed records in one authenticated trie.
 
+mod administration;
 mod counts;
 mod dates;
 mod history;
@@ -16,6 +17,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use self::trie::Key;
 pub(crate) use self::{
+    administration::*,
     counts::*,
     dates::DateRecord,
     history::*,

@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{
-    CancelledArrivals, CardRecord, ClearedUsages, CorrectedReport, CountEffects, CountHistory, CountRulesStart,
-    DateHistory, DateJumps, DateRecord, EmptiedLots, ExternalChanges, FormerActivity, ItemHistory, LastCounts,
-    LastRestart, LotHistory, LotHistoryStart, PrecedingCount, Reassignment, RecallDates, Record, RefundedRanges,
-    ReplacementChange, ReplacementOrigin, SettingValue, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
+    BundleRecord, CancelledArrivals, CardRecord, ClearedUsages, Coordinators, CorrectedReport, CountEffects,
+    CountHistory, CountRulesStart, DateHistory, DateJumps, DateRecord, EmptiedLots, ExternalChanges, FormerActivity,
+    ItemHistory, LastCounts, LastRestart, LotHistory, LotHistoryStart, PrecedingCount, Reassignment, RecallDates,
+    Record, RefundedRanges, ReplacementChange, ReplacementOrigin, SettingValue, SystemEntries, UndoRecord,
+    UpgradeRecord, WaybillFacts,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -99,6 +100,8 @@ define_tables! {
     CountEffects: (NodeIndex, u64),
     WaybillFacts: (NodeIndex, u64),
     SystemEntries: NodeIndex,
+    Coordinators: (),
+    BundleRecord: (u64, u32),
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.

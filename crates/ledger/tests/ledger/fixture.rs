@@ -3,9 +3,9 @@
 use serde_json::{Value, json};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
-    AllowanceView, Batch, Block, Catalog, Committee, Date, DepotWeight, EncodedEntry, Entry, EntryRequest, Execution,
-    Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, Outcome, Proposal, ProvenKey, RULE_VERSION,
-    Rejection, SignedProposal,
+    AllowanceView, Batch, Block, Bundle, Catalog, Committee, Date, DepotWeight, EncodedEntry, Entry, EntryRequest,
+    Execution, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, Outcome, Proposal, ProvenKey,
+    RULE_VERSION, Rejection, SignedProposal,
 };
 
 use crate::workload::{create_block, create_key};
@@ -168,12 +168,16 @@ impl Fixture {
 
     /// Signs with the given officers, whether or not they reach the threshold.
     pub fn sign_proposal(&self, proposal: Proposal, officer_indexes: &[u16]) -> SignedProposal {
-        let (scheme, message) = (Scheme::bls(), proposal.get_message(&self.ledger.chain_id()));
-        let signatures: Vec<_> =
-            officer_indexes.iter().map(|&index| scheme.sign(&create_officer_key(index), &message)).collect();
-        let signature = scheme.add(&signatures).unwrap();
-        let aggregate = slotledger_crypto::Aggregate { signers: officer_indexes.iter().copied().collect(), signature };
+        let aggregate = self.sign_message(&proposal.get_message(&self.ledger.chain_id()), officer_indexes);
         SignedProposal { proposal, aggregate }
+    }
+
+    pub fn sign_message(&self, message: &[u8], officer_indexes: &[u16]) -> slotledger_crypto::Aggregate {
+        let scheme = Scheme::bls();
+        let signatures: Vec<_> =
+            officer_indexes.iter().map(|&index| scheme.sign(&create_officer_key(index), message)).collect();
+        let signature = scheme.add(&signatures).unwrap();
+        slotledger_crypto::Aggregate { signers: officer_indexes.iter().copied().collect(), signature }
     }
 
     pub fn create_proposal(&self, operation: Operation) -> Proposal {
@@ -183,7 +187,22 @@ impl Fixture {
 
     /// Returns the reason if the operation is rejected.
     pub fn submit_proposal(&mut self, signed_proposal: &SignedProposal) -> Result<(), String> {
-        let execution = self.commit_requests(0, &signed_proposal.to_requests().unwrap());
+        self.submit_message(0, &signed_proposal.to_requests().unwrap())
+    }
+
+    pub fn create_bundle(&self, operations: Value) -> Bundle {
+        let nonce = self.ledger.get_admin_view().next_nonce;
+        Bundle::new(nonce, 0, serde_json::from_value(operations).unwrap(), self.ledger.catalog())
+    }
+
+    /// Returns the requests of `bundle` with the signatures of two officers.
+    pub fn sign_bundle(&self, bundle: &Bundle) -> Vec<EntryRequest> {
+        bundle.to_signed_requests(self.sign_message(&bundle.get_message(&self.ledger.chain_id()), &[0, 1])).unwrap()
+    }
+
+    /// Commits `requests` at `depot`, and returns the reason if the last one is rejected.
+    pub fn submit_message(&mut self, depot: NodeIndex, requests: &[EntryRequest]) -> Result<(), String> {
+        let execution = self.commit_requests(depot, requests);
         execution.outcomes.last().unwrap().rejection().map_or(Ok(()), |rejection| Err(rejection.to_string()))
     }
 

@@ -3,12 +3,14 @@
 mod administration;
 mod blocks;
 mod bounds;
+mod bundles;
 mod calendar;
 mod cards;
 mod certificates;
 mod checkpoints;
 mod collections;
 mod convoys;
+mod coordinators;
 mod count_model;
 mod count_upgrade;
 mod counter;

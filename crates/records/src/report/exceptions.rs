@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use serde::Serialize;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
-    Beneficiary, Card, Catalog, Date, Entry, EntryKind, EntryRequest, ItemIndex, Ledger, LotCode, Movement,
+    Beneficiary, Card, Catalog, Date, Entry, EntryKind, EntryRequest, ItemIndex, Labels, Ledger, LotCode, Movement,
     MovementKind, Operation, Proposal, ReasonCode, Update,
 };
 
@@ -96,7 +96,7 @@ pub fn build_exception_report(
     archive: &Archive<impl Read + Seek>,
     month: Month,
     depot: Option<NodeIndex>,
-    describe_proposal: fn(&Proposal, &Catalog) -> String,
+    describe_proposal: fn(&Proposal, &Labels) -> String,
 ) -> Result<MonthReport<ExceptionRow>, ArchiveError> {
     let (scanner, period) = (Scanner::new(archive)?, Period::select(archive, Some(month))?);
     period.check_depot(depot)?;
@@ -175,7 +175,7 @@ struct Classifier<'a> {
     ledger: &'a Ledger,
     history: History,
     dates: MovementDates,
-    describe_proposal: fn(&Proposal, &Catalog) -> String,
+    describe_proposal: fn(&Proposal, &Labels) -> String,
 }
 
 impl Classifier<'_> {
@@ -195,9 +195,11 @@ impl Classifier<'_> {
                 LateIssue
             }
             Entry::Admin(_) => {
-                let Some(proposal) = self.history.proposals.get(&time) else { return };
-                (detail, operation_card) =
-                    (Some((self.describe_proposal)(proposal, self.ledger.catalog())), get_card(&proposal.operation));
+                let Some(proposals) = self.history.proposals.get(&time) else { return };
+                let labels = Labels::collect(proposals.iter().map(|it| &it.operation), self.ledger.catalog());
+                detail =
+                    Some(Vec::from_iter(proposals.iter().map(|it| (self.describe_proposal)(it, &labels))).join(". "));
+                operation_card = proposals.iter().find_map(|proposal| get_card(&proposal.operation));
                 ExceptionKind::Operation
             }
             Entry::WriteOff { .. } => WriteOff,

@@ -5,10 +5,9 @@ use std::{
     io::{Read, Seek},
 };
 
-use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
-    CardNumber, Date, Entry, EntryTime, HouseholdState, Movement, Proposal, RegisterEntry, RegisterHistory,
-    SignedProposal,
+    CardNumber, Date, Entry, EntryTime, HouseholdState, Movement, OperationLog, Proposal, RegisterEntry,
+    RegisterHistory,
 };
 
 use super::{
@@ -20,7 +19,7 @@ use crate::archive::ArchiveError;
 pub(super) struct History {
     pub register: RegisterHistory,
     /// The proposals that the ledger applied or scheduled, by the position of their last fragment.
-    pub proposals: HashMap<EntryTime, Proposal>,
+    pub proposals: HashMap<EntryTime, Vec<Proposal>>,
     /// For each segment, its first height and its corrected date.
     dates: Vec<(u64, Date)>,
 }
@@ -36,7 +35,13 @@ impl History {
             };
             if is_applied && is_event {
                 let time = (position.height, position.index);
-                entries.push(RegisterEntry { time, depot, entry: entry.clone(), nonce: None, target_time: None });
+                entries.push(RegisterEntry {
+                    time,
+                    depot,
+                    entry: entry.clone(),
+                    authorization: None,
+                    target_time: None,
+                });
             }
         })?;
         let get_target_key = |entry: &RegisterEntry| match entry.entry {
@@ -46,19 +51,12 @@ impl History {
         let target_times = scanner.find_entries(entries.iter().filter_map(get_target_key), |target| {
             (target.position.height, target.position.index)
         })?;
-        let (mut fragments_by_depot, mut proposals) = (HashMap::<NodeIndex, Vec<Vec<u8>>>::new(), HashMap::new());
+        let (mut log, mut proposals) = (OperationLog::default(), HashMap::new());
         for entry in &mut entries {
             entry.target_time = get_target_key(entry).and_then(|key| target_times.get(&key).copied());
             let Entry::Admin(fragment) = &entry.entry else { continue };
-            let fragments = fragments_by_depot.entry(entry.depot).or_default();
-            fragments.truncate(fragment.index.into());
-            fragments.push(fragment.data.clone());
-            if fragment.index == fragment.last_index
-                && let Ok(SignedProposal { proposal, .. }) = SignedProposal::from_bytes(&fragments.concat())
-            {
-                entry.nonce = Some(proposal.nonce);
-                proposals.insert(entry.time, proposal);
-            }
+            entry.authorization = log.add_fragment(&scanner.ledger, entry.time, entry.depot, fragment);
+            proposals.extend(entry.authorization.clone().map(|authorization| (entry.time, authorization.proposals)));
         }
         let first_heights = segments.iter().map(|segment| segment.first_height);
         let dates = first_heights.zip(list_corrected_dates(scanner.archive)?).collect();

@@ -9,9 +9,8 @@ use slotledger_ceremony::{SealedLinkKey, compute_fingerprint};
 use slotledger_client::Client;
 use slotledger_crypto::{Digest, LinkKey, NodeIndex, SecretKey};
 use slotledger_ledger::{
-    AdminError, AdminView, Card, CardStatus, Catalog, Committee, CurrentSettings, DepotWeight, FACTS_RULE_VERSION,
-    FIRST_RULE_VERSION, HouseholdView, LinkKeyRotation, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION,
-    Update,
+    AdminError, AdminView, Card, CardStatus, Catalog, Committee, CurrentSettings, DepotWeight, FIRST_RULE_VERSION,
+    HouseholdView, LinkKeyRotation, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
 };
 
 use super::change::Change;
@@ -135,10 +134,7 @@ pub fn build_operation(
             let items: Vec<String> = items.collect::<Result<_, _>>()?;
             match is_counted.or((!items.is_empty()).then_some(true)) {
                 None => Operation::MoveStock { from, to },
-                Some(is_counted) => {
-                    ensure!(view.rule_version >= FACTS_RULE_VERSION, AdminError::NewerRulesRequired);
-                    Operation::MoveStatedStock { from, to, is_counted, items }
-                }
+                Some(is_counted) => Operation::MoveStatedStock { from, to, is_counted, items },
             }
         }
         Change::SetRegisterRequired { is_required } => Operation::SetRegisterRequired(is_required),
@@ -154,15 +150,7 @@ pub fn build_operation(
             let is_supported = view.rule_version >= update.get_rule_version();
             if is_supported { Operation::Update(update) } else { Operation::SetDate(date) }
         }
-        Change::SetUtcOffset { utc_offset } => {
-            let update = Update::SetUtcOffset { utc_offset };
-            let rule_version = update.get_rule_version();
-            ensure!(
-                view.rule_version >= rule_version,
-                "set-utc-offset needs rule version {rule_version}, which starts once a quorum of the depots has upgraded"
-            );
-            Operation::Update(update)
-        }
+        Change::SetUtcOffset { utc_offset } => Operation::Update(Update::SetUtcOffset { utc_offset }),
         Change::SetOfficers { threshold, public_key_files } => {
             let keys = public_key_files.iter().map(|path| read_json(path)).collect::<Result<_, _>>()?;
             Operation::SetOfficers { threshold, keys }
@@ -173,6 +161,7 @@ pub fn build_operation(
             let proposal = proposal.with_context(|| format!("no operation with nonce {nonce} is scheduled"))?;
             Operation::CancelScheduled { nonce, effective_height: proposal.effective_height }
         }
+        Change::SetCoordinators { depots } => Operation::SetCoordinators { depots: find_depots(&depots)? },
         Change::SetWeight { depot, weight } => {
             let depot = find_depot(&depot)?;
             committee.set_weight(depot, weight)?;
@@ -197,6 +186,13 @@ pub fn build_operation(
             Operation::RotateLinkKey { rotation: rotate_link_key(committee, link_keys_path.as_deref()) }
         }
     };
+    // A lower rule version lacks only the operations that are checked below, or in `create_proposal_file`.
+    let rule_version = operation.get_rule_version();
+    ensure!(
+        rule_version <= view.rule_version.max(UPDATE_RULE_VERSION),
+        "{} needs rule version {rule_version}, which starts once a quorum of the depots has upgraded",
+        operation.name().replace('_', "-")
+    );
     let Operation::Update(update) = &operation else { return Ok(operation) };
     let complete_operation = resolve_update(client, &catalog, &view, update)?;
     let has_updates = view.rule_version >= UPDATE_RULE_VERSION;

@@ -116,6 +116,8 @@ pub enum Change {
     },
     /// Drop a scheduled operation
     Cancel { nonce: u64 },
+    /// Name the depots that lead in turn; without any, the leader is elected among all
+    SetCoordinators { depots: Vec<String> },
     /// Set a depot's share of spare airtime
     SetWeight { depot: String, weight: u16 },
     /// Replace a node's key, and the link key that it held

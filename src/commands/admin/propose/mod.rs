@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use hex::FromHex;
 use slotledger_client::Client;
 use slotledger_crypto::Digest;
-use slotledger_ledger::{AdminError, Date, FIRST_RULE_VERSION, Operation, Proposal};
+use slotledger_ledger::{AdminError, BUNDLE_RULE_VERSION, Date, FIRST_RULE_VERSION, Labels, Operation, Proposal};
 
 use self::{
     build::{build_operation, fetch_household},
@@ -20,7 +20,7 @@ use self::{
     early_changes::check_effective_date,
     warnings::collect_warnings,
 };
-use super::documents::{PROPOSAL_FILE_VERSION, ProposalFile};
+use super::documents::ProposalFile;
 use super::preconditions::{check_prediction, check_quorum};
 use crate::connection::ConnectionArguments;
 use crate::output::print_diagnostic;
@@ -100,14 +100,19 @@ fn create_proposal_file(
     let proposals =
         (view.next_nonce..).zip(operations).map(|(nonce, operation)| Proposal { nonce, effective_height, operation });
     let (proposals, mut warnings) = (Vec::from_iter(proposals), BTreeSet::new());
+    // The parts of a large register do not fit in one bundle.
+    let is_bundle = view.rule_version >= BUNDLE_RULE_VERSION && proposals.len() == 1;
+    for signed_together in proposals.chunks(if is_bundle { proposals.len() } else { 1 }) {
+        check_prediction(client, signed_together)?;
+        check_quorum(client, signed_together)?;
+    }
     for proposal in &proposals {
-        check_prediction(client, proposal)?;
-        check_quorum(client, &proposal.operation)?;
         warnings.extend(collect_warnings(client, &view, &proposal.operation)?);
     }
     warnings.iter().for_each(|warning| print_diagnostic(format!("warning: {warning}")));
-    let (chain_id, catalog) = (fetch_chain_id(client)?, Some(client.get_catalog()?));
-    Ok(ProposalFile { version: PROPOSAL_FILE_VERSION, chain_id, proposals, catalog })
+    let catalog = client.get_catalog()?;
+    let labels = is_bundle.then(|| Labels::collect(proposals.iter().map(|proposal| &proposal.operation), &catalog));
+    Ok(ProposalFile::new(fetch_chain_id(client)?, proposals, labels))
 }
 
 /// The first rule version removes the home depot that a registration omits.

@@ -113,6 +113,7 @@ impl Generator {
                 let nonce = proposal.nonce + u64::from(rng.random_bool(0.2));
                 json!({"cancel_scheduled": {"nonce": nonce, "effective_height": proposal.effective_height}})
             }
+            12 if rng.random() => json!({"set_coordinators": {"depots": [depot, (depot + 1) % 7]}}),
             12 => json!({"set_weight": {"depot": depot, "weight": 5}}),
             13 => {
                 let key = create_new_key();

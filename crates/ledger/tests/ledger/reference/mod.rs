@@ -213,6 +213,8 @@ impl Comparison {
         let scheduled_nonces = ledger.get_admin_view().scheduled.into_iter().map(|proposal| proposal.nonce);
         let expected_nonces = self.model.scheduled_operations.keys().map(|&(_, nonce)| nonce);
         assert_eq!(Vec::from_iter(scheduled_nonces), Vec::from_iter(expected_nonces), "{step}");
+        let coordinators = self.model.coordinators.iter().copied().filter(|depot| self.model.members.contains(depot));
+        assert_eq!(ledger.list_coordinators(), Vec::from_iter(coordinators), "{step}");
         self.compare_stock(step);
         self.generator.cards.iter().for_each(|&card| self.compare_household(card, step));
         outcome.is_applied()

@@ -140,6 +140,10 @@ impl Model {
                 };
                 self.scheduled_operations.extract_if(.., is_named).next()?;
             }
+            Operation::SetCoordinators { depots } => {
+                require(depots.iter().all(|depot| self.members.contains(depot)))?;
+                self.coordinators = depots;
+            }
             Operation::SetOfficers { .. }
             | Operation::SetWeight { .. }
             | Operation::ReplaceKey { .. }

@@ -1,31 +1,39 @@
-//! Proposals in plain words. Every number and index comes from the signed bytes; the catalog adds units and names.
+//! Proposals in plain words. The text comes only from the operations and their [`Labels`], and officers sign both.
 
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Catalog, Item, ItemUpdate, Operation, Proposal, ProvenKey, Registration, Update};
+
+use super::{ItemUpdate, Labels, Operation, Proposal, ProvenKey, Registration, Update};
+use crate::{Category, Item};
 
 /// The length of the part of a public key that officers compare with its `.pub` file.
 const KEY_PREFIX_BYTES: usize = 8;
 const NEW_LINK_KEY: &str = "replace the link key";
 
-/// Returns one line with the nonce, the effective time, the operation's name and its effect.
-pub fn describe_proposal(proposal: &Proposal, catalog: &Catalog) -> String {
-    let (effective_time, operation) = (describe_effective_time(proposal), &proposal.operation);
-    // An operation's text is not validated before it commits, and a control character could hide a part of the line.
-    let effect = Describer { catalog }.describe_operation(operation).replace(char::is_control, "\u{fffd}");
-    format!("nonce {}, effective {effective_time}: {}: {effect}", proposal.nonce, operation.name())
-}
+impl Proposal {
+    /// Returns one line with the nonce and [`Proposal::describe_effect`].
+    pub fn describe(&self, labels: &Labels) -> String {
+        format!("nonce {}, {}", self.nonce, self.describe_effect(labels))
+    }
 
-/// Returns when `proposal` applies, as in "from 2027-03-01".
-pub fn describe_effective_time(proposal: &Proposal) -> String {
-    match (proposal.get_effective_date(), proposal.effective_height) {
-        (Some(date), _) => format!("from {date}"),
-        (None, 0) => "on commit".to_owned(),
-        (None, height) => format!("from height {height}"),
+    /// Returns one line with the effective time, the operation's name and its effect.
+    pub fn describe_effect(&self, labels: &Labels) -> String {
+        // An operation's text is not validated before it commits, and a control character could hide a part of the line.
+        let effect = Describer { labels }.describe_operation(&self.operation).replace(char::is_control, "\u{fffd}");
+        format!("effective {}: {}: {effect}", self.describe_effective_time(), self.operation.name())
+    }
+
+    /// Returns when the proposal applies, as in "from 2027-03-01".
+    pub fn describe_effective_time(&self) -> String {
+        match (self.get_effective_date(), self.effective_height) {
+            (Some(date), _) => format!("from {date}"),
+            (None, 0) => "on commit".to_owned(),
+            (None, height) => format!("from height {height}"),
+        }
     }
 }
 
 struct Describer<'a> {
-    catalog: &'a Catalog,
+    labels: &'a Labels,
 }
 
 impl Describer<'_> {
@@ -115,6 +123,12 @@ impl Describer<'_> {
                 daily_replacement_count: Some(limits.daily_replacement_count),
             }),
             Operation::Update(update) => self.describe_update(update),
+            Operation::SetCoordinators { depots } if depots.is_empty() => {
+                "there are no coordinators, so any depot may be elected to lead".to_owned()
+            }
+            Operation::SetCoordinators { depots } => {
+                format!("these coordinators lead in turn: {}", self.name_depots(depots.iter().copied()))
+            }
         }
     }
 
@@ -192,7 +206,7 @@ impl Describer<'_> {
     }
 
     fn describe_item(&self, update: &ItemUpdate) -> String {
-        let old_item = self.find_item(&update.code);
+        let old_item = self.labels.items.get(&update.code);
         let unit = update.unit.as_deref().or(old_item.map(|item| &*item.unit)).unwrap_or("base units");
         let format_quantity = |quantity| format_quantity(quantity, unit);
         let describe_pack = |(name, &size): (&String, &u64)| match size {
@@ -216,18 +230,15 @@ impl Describer<'_> {
         join_clauses(clauses.into_iter().chain(update.packs.iter().map(describe_pack)))
     }
 
-    fn find_item(&self, code: &str) -> Option<&Item> {
-        self.catalog.get_item(self.catalog.find_item(code)?)
-    }
-
     fn name_item(&self, code: &str) -> String {
-        let name = self.find_item(code).map(Item::get_name).filter(|&name| name != code);
+        let name = self.labels.items.get(code).map(|item| &item.name).filter(|&name| name != code);
         name.map_or_else(|| code.to_owned(), |name| format!("{name} ({code})"))
     }
 
     fn name_depot(&self, depot: NodeIndex) -> String {
-        let name = self.catalog.get_depot_name(depot);
-        if name == format!("depot {depot}") { name } else { format!("{name} (index {depot})") }
+        let default_name = format!("depot {depot}");
+        let name = self.labels.depots.get(&depot).filter(|&name| *name != default_name);
+        name.map_or(default_name, |name| format!("{name} (index {depot})"))
     }
 
     fn name_depots(&self, depots: impl Iterator<Item = NodeIndex>) -> String {
@@ -265,7 +276,7 @@ fn convert_to_update(item: &Item) -> ItemUpdate {
 
 /// Formats `quantity` of the base `unit` as people read it, followed by the signed number if that differs.
 fn format_quantity(quantity: u64, unit: &str) -> String {
-    let item = Item::new("", slotledger_ledger::Category::Ration, unit, 0);
+    let item = Item::new("", Category::Ration, unit, 0);
     let text = item.format_quantity(quantity);
     if item.get_display_unit() == unit { text } else { format!("{text} ({quantity} {unit})") }
 }

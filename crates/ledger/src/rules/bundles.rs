@@ -1,0 +1,52 @@
+//! The execution of an authorized [`Bundle`].
+
+use super::Executor;
+use crate::{AdminError, Bundle, Entry, Proposal, state::BundleRecord};
+
+impl Executor<'_> {
+    /// Applies or schedules the operations of `bundle` with the next nonces. Fails, and uses one nonce, if officers read
+    /// other labels than the catalog's or the first operation is rejected.
+    pub(super) fn execute_bundle(&mut self, bundle: &Bundle) -> Result<(), AdminError> {
+        let (first_nonce, committee) = (self.globals.next_nonce, self.committee.clone());
+        let proposals = bundle.to_proposals(first_nonce);
+        if let Err(error) = bundle.verify_labels(&self.catalog).and_then(|_| self.apply_or_schedule(&proposals[0])) {
+            self.rejected_operation = Some(self.create_result(&proposals[0], Some(error.clone())));
+            return Err(error);
+        }
+        // The savepoint of the entry is given up here, so nothing may fail afterwards.
+        let mut dropped_nonces = Vec::new();
+        for proposal in &proposals[1..] {
+            if let Err(error) = self.run_atomically(|executor| executor.apply_or_schedule(proposal)) {
+                self.record_result(proposal, Some(error));
+                dropped_nonces.push(proposal.nonce);
+            }
+        }
+        self.globals.next_nonce += proposals.len() as u64;
+        self.transaction.put((self.height, self.entry_index as u32), &BundleRecord { first_nonce, dropped_nonces });
+        if proposals.len() > 1 {
+            for (depot, public_key) in (0..).zip(committee.public_keys()) {
+                let has_same_key = self.committee.public_keys()[usize::from(depot)] == *public_key;
+                if !has_same_key || !self.committee.members().contains(depot) {
+                    self.evicted_depots.insert(depot);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Rejects what an evicted node does in the rest of the block, after its entries were undone or its stock moved.
+    pub(super) fn check_not_evicted(&self, entry: &Entry) -> Result<(), AdminError> {
+        if self.evicted_depots.contains(self.depot) && !entry.is_system() {
+            return Err(AdminError::Invalid(format!("officers have evicted the node of depot {}", self.depot)));
+        }
+        Ok(())
+    }
+
+    /// Applies or schedules each of `proposals` that is valid in a state without stock and collections.
+    pub(super) fn replay_proposals(&mut self, proposals: &[Proposal]) {
+        for proposal in proposals {
+            _ = self.run_atomically(|executor| executor.apply_or_schedule(proposal));
+            self.globals.next_nonce = proposal.nonce + 1;
+        }
+    }
+}
