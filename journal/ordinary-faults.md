@@ -46,8 +46,11 @@ version has one run that ends with a node one block behind, and both leave entri
 | Discount excuses and serve laggards earlier (rejected) | 53.5 |
 | Poll all nodes if over `f / 3` abstain (chosen) | 10/20, 47.0 |
 
-**Tests.** Any protocol change moves the late seeds. So 16 templates are judged by the median of seeds 1 to 3, and safety and
-completion on each. One bad seed passes: seed 3 has 24% late entries and a wait of 216 s in `counter_mixed` (1 of 10 other
+**Tests.** Any protocol change moves the late seeds. So 15 templates are judged by the median of five seeds, and each has an
+expected failure for the deadline. Every run must be safe and complete, and meet the limits on stalls, lag and throughput. Seeds 1 to 6 of
+`covert` have a p99 of 30 to 74 s, so the earlier limit of 60 s on seed 1 held by chance, and the median's limit is 80 s. Under jammed bids,
+30 seeds have a median longest wait of 56 s with this release and with 0.3.0, and about one run in 40 exceeds 110 s.
+One bad seed passes: seed 3 has 24% late entries and a wait of 216 s in `counter_mixed` (1 of 10 other
 seeds misses), 10% in `ridge_hostile` and 3.5% in `mixed`. The medians of late entries were 6.1% in `proposer_hunt`, 3.8% in
 `covert`, 1.3% in `babble_periodic`, 0.4% in `eclipse`, and at most 0.03% in the others.
 

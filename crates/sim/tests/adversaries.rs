@@ -100,34 +100,42 @@ fn censoring_leader_is_replaced() {
 
 /// Plays `scenario`. Returns its record, and the indexes of the intervals of [`SAMPLE_US`] in which `babbler` knew a
 /// running plan of another leader than `victim`. No insider can predict the windows of a plan that it has not received.
+/// Returns `None` if `victim` leads in over a quarter of the intervals.
 fn play_with_plan_samples(
     scenario: &Scenario,
     seed: u64,
     babbler: NodeIndex,
     victim: NodeIndex,
-) -> (RunRecord, Vec<i64>) {
+) -> Option<(RunRecord, Vec<i64>)> {
     let mut simulation = Simulation::new(scenario, &create_settings(seed)).unwrap();
+    let mut leading_count = 0;
     let has_plan = |sample_index: &i64| {
         simulation.run_until(sample_index * SAMPLE_US);
         let statuses = [babbler, victim].map(|node| simulation.get_status(node).unwrap().0);
+        leading_count += i64::from(statuses[0].leader == Some(victim));
         statuses.iter().all(|status| status.step.is_some() && status.leader != Some(victim))
     };
     let sample_indexes = (FROM_S * SECOND_US / SAMPLE_US..UNTIL_S * SECOND_US / SAMPLE_US).filter(has_plan).collect();
     let run = simulation.finish();
     assert_eq!(run.violation, None);
     assert_eq!(check_record(scenario, &run.record), [""; 0]);
-    (run.record, sample_indexes)
+    (4 * leading_count * SAMPLE_US <= DURATION_US).then_some((run.record, sample_indexes))
 }
 
 #[test]
 fn aimed_babbler_hits_its_victim_within_its_airtime_share() {
-    let (babbler, victim) = (0, 3);
+    let babbler = 0;
     for (airtime_share, min_jammed_fraction) in [(0.005, 0.1), (0.1, 0.8)] {
-        let babble = FaultKind::Babble { airtime_share, victims: vec![victim], period_us: None };
-        let scenario = create_scenario(vec![create_fault(babble, &[babbler], FROM_S, UNTIL_S)]);
-        let mut judged_count = 0;
         for seed in 1..=6 {
-            let (record, sample_indexes) = play_with_plan_samples(&scenario, seed, babbler, victim);
+            // The frames of a leader are not sampled, so the victim is the first node that seldom leads.
+            let (victim, record, sample_indexes) = (1..7)
+                .find_map(|victim| {
+                    let babble = FaultKind::Babble { airtime_share, victims: vec![victim], period_us: None };
+                    let scenario = create_scenario(vec![create_fault(babble, &[babbler], FROM_S, UNTIL_S)]);
+                    let (record, sample_indexes) = play_with_plan_samples(&scenario, seed, babbler, victim)?;
+                    Some((victim, record, sample_indexes))
+                })
+                .unwrap();
             let (noise_frames, mut victim_frames) = (list_frames(&record, &[babbler]), list_frames(&record, &[victim]));
             assert!(noise_frames.iter().all(|frame| frame.payload_bytes == 16));
             assert!(
@@ -140,14 +148,11 @@ fn aimed_babbler_hits_its_victim_within_its_airtime_share() {
             victim_frames.retain(|frame| !(max_bid_bytes - 4..=max_bid_bytes).contains(&frame.payload_bytes));
             let (frame_count, jammed_fraction) =
                 (victim_frames.len(), compute_overlap_fraction(&victim_frames, &noise_frames));
-            // A victim that leads for most of the run has too few sampled frames.
-            judged_count += usize::from(frame_count >= 50);
             assert!(
-                frame_count < 50 || jammed_fraction >= min_jammed_fraction,
+                frame_count >= 50 && jammed_fraction >= min_jammed_fraction,
                 "share {airtime_share} jammed {jammed_fraction} of {frame_count} frames with seed {seed}"
             );
         }
-        assert!(judged_count >= 3, "share {airtime_share}: only {judged_count} seeds have 50 frames of the victim");
     }
 }
 

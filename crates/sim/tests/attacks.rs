@@ -25,8 +25,9 @@ const MILD_MAX_LATENCY_S: f64 = 45.0;
 const SPAM_MAX_LATENCY_S: f64 = 25.0;
 /// The same under a leader that stretches each round to its lease.
 const DELAYED_MAX_LATENCY_S: f64 = 70.0;
-/// The same in eight of ten runs while bids are jammed, so that the grid's time must name an honest leader.
+/// The same while bids are jammed, so that the grid's time must name an honest leader, and in the median of ten such runs.
 const JAMMED_BIDS_MAX_LATENCY_S: f64 = 110.0;
+const JAMMED_BIDS_MEDIAN_LATENCY_S: f64 = 85.0;
 const STARVING_STRATEGIES: [Strategy; 2] = [Strategy::Starve, Strategy::StageAndStarve];
 
 /// Returns a scenario with counter traffic in which `faults` last to the end.
@@ -95,9 +96,13 @@ impl Attack {
             let Self { scenario, record } = Self::play(faults.clone(), max_latency_s, seed);
             Figures::compute(&scenario, &record, &Selection::default()).latency_s.max
         };
-        let latencies_s = Vec::from_iter((1..=seed_count).map(measure_latency_s));
-        let slow_count = latencies_s.iter().filter(|&&latency_s| latency_s > JAMMED_BIDS_MAX_LATENCY_S).count();
-        assert!(strategy != Strategy::JamBids || slow_count <= 2, "{latencies_s:?}");
+        let mut latencies_s = Vec::from_iter((1..=seed_count).map(measure_latency_s));
+        latencies_s.sort_by(f64::total_cmp);
+        if strategy == Strategy::JamBids {
+            let is_bounded =
+                latencies_s[5] <= JAMMED_BIDS_MEDIAN_LATENCY_S && latencies_s[7] <= JAMMED_BIDS_MAX_LATENCY_S;
+            assert!(is_bounded, "{latencies_s:?}");
+        }
     }
 
     fn play_babble(airtime_share: f64, victims: &[NodeIndex], period_us: Option<i64>) -> Self {
@@ -196,6 +201,16 @@ define_deadline_tests! {
     meets_deadline_under_suppress_bids: SuppressBids,
     meets_deadline_under_drop_batches: DropBatches,
     meets_deadline_under_solicit_answers: SolicitAnswers,
+}
+
+#[test]
+#[should_panic(expected = "known bug: long stalls under jammed bids")]
+fn jammed_bids_delay_no_entry_by_over_110_s() {
+    for seed in 1..=200 {
+        let Attack { scenario, record } = Attack::play(create_strategy_faults(Strategy::JamBids), 240.0, seed);
+        let max_s = Figures::compute(&scenario, &record, &Selection::default()).latency_s.max;
+        assert!(max_s <= JAMMED_BIDS_MAX_LATENCY_S, "known bug: long stalls under jammed bids: seed {seed}: {max_s} s");
+    }
 }
 
 /// Complaints alone end a term after about 40 s (rule C3). A trial that fails is shorter than 10 s.

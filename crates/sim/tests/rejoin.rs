@@ -272,23 +272,19 @@ fn node_without_entries_whose_frames_reach_nobody_is_not_ready() {
         let silence = create_fault(FaultKind::Byzantine(Strategy::Silent), &[1], 40, 40 + limit_s);
         let mut scenario = create_quiet_scenario(node_count, 140 + limit_s, vec![silence]);
         scenario.workload.retain(|_| !is_idle);
-        let get_state_after_silence = |seed| {
+        for seed in 1..=if node_count < 150 { 6 } else { 3 } {
             let mut simulation = start_simulation(&scenario, 0, seed);
-            let [silent_state, later_state] = [39 + limit_s, 139 + limit_s].map(|time_s| {
-                simulation.run_until(time_s * SECOND_US);
-                let (status, _) = simulation.get_status(1).unwrap();
-                (status.state, status.local_fault)
-            });
-            assert_eq!(later_state, (State::Ready, None), "{node_count} nodes, {is_idle}, seed {seed}");
-            silent_state
-        };
-        // A node that cannot ask for a block that it has missed reports its lag instead.
-        let (unheard, lagging) = ((State::Stalled, Some(LocalFault::Unheard)), (State::CatchingUp, None));
-        let states = Vec::from_iter((1..=if node_count < 150 { 6 } else { 3 }).map(get_state_after_silence));
-        assert!(
-            states.contains(&unheard) && states.iter().all(|state| [unheard, lagging].contains(state)),
-            "{node_count} nodes, {is_idle}: {states:?}"
-        );
+            simulation.run_until((39 + limit_s) * SECOND_US);
+            let [(status, height), (_, other_height)] = [1, 2].map(|node| simulation.get_status(node).unwrap());
+            let case = format!("{node_count} nodes, is_idle {is_idle}, seed {seed}");
+            assert_eq!(status.local_fault, Some(LocalFault::Unheard), "{case}");
+            // The node cannot ask for a block that it has missed.
+            let is_catching_up = status.state == State::CatchingUp && height + 1 < other_height;
+            assert!(status.state == State::Stalled || is_catching_up, "{case}: {:?}", status.state);
+            simulation.run_until((139 + limit_s) * SECOND_US);
+            let (status, _) = simulation.get_status(1).unwrap();
+            assert_eq!((status.state, status.local_fault), (State::Ready, None), "{case}");
+        }
     }
 }
 

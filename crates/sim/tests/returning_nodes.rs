@@ -129,9 +129,15 @@ fn entries_meet_the_deadline_during_a_restart_per_second() {
             Selection { excluded_depots: (0..NODE_COUNT).filter(|depot| depot % 3 > 0).collect(), from_s: 0.0 };
         Figures::compute(&scenario, &play_scenario(&scenario, seed), &selection).latency_s.max
     };
-    let latencies_s = std::thread::scope(|scope| {
-        let threads = Vec::from_iter((1..=8).map(|seed| scope.spawn(move || measure_latency_s(seed))));
-        Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
-    });
-    assert!(latencies_s.iter().all(|&latency_s| latency_s <= DEADLINE_S), "{latencies_s:?}");
+    for first_seed in (1..64).step_by(8) {
+        let latencies_s = std::thread::scope(|scope| {
+            let threads =
+                Vec::from_iter((first_seed..first_seed + 8).map(|seed| scope.spawn(move || measure_latency_s(seed))));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+        });
+        assert!(
+            latencies_s.iter().all(|&latency_s| latency_s <= DEADLINE_S),
+            "from seed {first_seed}: {latencies_s:?}"
+        );
+    }
 }

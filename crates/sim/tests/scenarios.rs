@@ -10,14 +10,14 @@ use slotledger_sim::{Settings, simulate};
 
 const SEED: u64 = 1;
 
-/// The templates of which some seeds miss the deadline. Each has two limits on its median run: the percentage of late
-/// entries, and the longest wait from acceptance in seconds. journal/ordinary-faults.md has the distributions.
-const LATE_LIMITS: [(&str, f64, f64); 16] = [
+/// The templates of which some seeds miss the deadline. Each has an expected failure, and two limits on its median run:
+/// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
+const LATE_LIMITS: [(&str, f64, f64); 15] = [
     ("babble_aimed", 2.0, 70.0),
     ("babble_periodic", 10.0, 180.0),
     ("counter_capacity", 10.0, 120.0),
     ("counter_mixed", 2.0, 80.0),
-    ("covert", 15.0, 150.0),
+    ("covert", 12.0, 120.0),
     ("eclipse", 10.0, 120.0),
     ("equivocate", 12.0, 120.0),
     ("garbage", 2.0, 80.0),
@@ -28,10 +28,13 @@ const LATE_LIMITS: [(&str, f64, f64); 16] = [
     ("ridge", 1.0, 80.0),
     ("ridge_hilltops", 1.0, 70.0),
     ("ridge_hostile", 8.0, 120.0),
-    ("valley_common_loss", 1.0, 60.0),
 ];
-const LATE_SEEDS: [u64; 3] = [1, 2, 3];
-/// The figures whose promised limits are the deadline.
+/// The median is that of this many seeds.
+const LATE_SEED_COUNT: usize = 5;
+/// The limit on the median run of `covert`, whose template promises only its p99.
+const COVERT_P99_SLOTS: f64 = 800.0;
+const DEADLINE_S: f64 = 45.0;
+/// The figures whose promised limits bound the longest waits. Every run must meet the other promised limits.
 const DEADLINE_FIGURES: [Figure; 4] = [Figure::MaxSlots, Figure::MaxS, Figure::P99Slots, Figure::AcceptedP99Slots];
 
 fn get_template_directory() -> PathBuf {
@@ -61,8 +64,9 @@ fn measure_figures(name: &str, seed: u64) -> Figures {
 /// Asserts the promised deadline for each of `seeds` until one misses it. Any change of the protocol moves the misses.
 fn check_deadline(name: &str, seeds: impl IntoIterator<Item = u64>, bug_name: &str) {
     for seed in seeds {
-        let late_count = measure_figures(name, seed).late_count;
-        assert!(late_count == 0, "known bug: {bug_name}: {late_count} entries of {name} with seed {seed}");
+        let Figures { late_count, accepted_max_s, .. } = measure_figures(name, seed);
+        let is_in_time = late_count == 0 && accepted_max_s <= DEADLINE_S;
+        assert!(is_in_time, "known bug: {bug_name}: {late_count} entries, {accepted_max_s} s: {name} with seed {seed}");
     }
 }
 
@@ -129,6 +133,24 @@ fn ridge_meets_the_deadline() {
     check_deadline("ridge", 1..=24, "late entries beside a side valley");
 }
 
+#[test]
+#[should_panic(expected = "known bug: late entries beside a side valley")]
+fn ridge_hilltops_meets_the_deadline() {
+    check_deadline("ridge_hilltops", 1..=40, "late entries beside a side valley");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries beside a side valley")]
+fn ridge_hostile_meets_the_deadline() {
+    check_deadline("ridge_hostile", 1..=24, "late entries beside a side valley");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries under attack")]
+fn mixed_meets_the_deadline() {
+    check_deadline("mixed", 1..=24, "late entries under attack");
+}
+
 /// These seeds draw scenarios that have often missed the deadline.
 #[test]
 #[should_panic(expected = "known bug: late entries in random scenarios")]
@@ -175,8 +197,8 @@ fn every_entry_commits_under_false_appeals() {
 }
 
 /// Asserts for each seed, until one fails, that every accepted entry commits. The only other failure allowed is a laggard.
-fn check_completion(name: &str, edit_scenario: fn(&mut Scenario), seed_count: u64) {
-    for seed in 1..=seed_count {
+fn check_completion(name: &str, edit_scenario: fn(&mut Scenario)) {
+    for seed in 1..=12 {
         let (stuck_rows, others): (Vec<_>, Vec<_>) = list_failures(name, edit_scenario, seed)
             .into_iter()
             .partition(|failure| failure.ends_with("never committed"));
@@ -188,19 +210,19 @@ fn check_completion(name: &str, edit_scenario: fn(&mut Scenario), seed_count: u6
 #[test]
 #[should_panic(expected = "known bug: uncommitted entries under attack")]
 fn every_entry_commits_under_chained_trials() {
-    check_completion("eclipse", |scenario| set_strategy(scenario, Strategy::ChainTrials), 12);
+    check_completion("eclipse", |scenario| set_strategy(scenario, Strategy::ChainTrials));
 }
 
 #[test]
 fn every_entry_commits_under_covert_nodes_in_a_valley() {
-    check_completion("covert", |scenario| scenario.medium.topology = Topology::Valley, 3);
+    check_completion("covert", |scenario| scenario.medium.topology = Topology::Valley);
 }
 
 /// Turns the faulty nodes of `ridge` into false gateways, which are hostile from the start.
 #[test]
 #[should_panic(expected = "known bug: uncommitted entries under attack")]
 fn every_entry_commits_under_false_gateways_on_a_ridge() {
-    check_completion("ridge", |scenario| set_strategy(scenario, Strategy::FalseGateways), 12);
+    check_completion("ridge", |scenario| set_strategy(scenario, Strategy::FalseGateways));
 }
 
 /// Without the relays' ratings of rule D5, the liars get most of the relayed windows.
@@ -213,7 +235,7 @@ fn false_links_keep_few_entries_of_a_valley_waiting() {
         assert_eq!(check_record(&scenario, &record).first(), None, "seed {seed}");
         Figures::compute(&scenario, &record, &Selection::default()).latency_s.p99
     };
-    let mut p99s_s = LATE_SEEDS.map(measure_p99_s);
+    let mut p99s_s = [1, 2, 3].map(measure_p99_s);
     p99s_s.sort_by(f64::total_cmp);
     assert!(p99s_s[1] <= 22.0, "the median run has a p99 of over 22 s: {p99s_s:?}");
 }
@@ -232,7 +254,7 @@ fn proposer_hunt_commits_each_entry_before_its_depot_turns_hostile() {
 fn check_accepted_deadline(name: &str, bug_name: &str) {
     for seed in 1..=12 {
         let wait_s = measure_figures(name, seed).accepted_max_s;
-        assert!(wait_s <= 45.0, "known bug: {bug_name}: {wait_s} s in {name} with seed {seed}");
+        assert!(wait_s <= DEADLINE_S, "known bug: {bug_name}: {wait_s} s in {name} with seed {seed}");
     }
 }
 
@@ -263,24 +285,36 @@ fn check_scenario(name: &str) {
     assert!(failures.is_empty(), "{name} with seed {SEED}: {first_failures:#?}\n{figures:?}");
 }
 
-/// Asserts safety and completion for each of [`LATE_SEEDS`]. The median run must meet the two given limits, and the
-/// template's promised limits other than the deadline.
+/// Plays seeds until the median of [`LATE_SEED_COUNT`] is known to meet the two given limits. Each run must be safe and
+/// complete, and meet the template's promised limits other than [`DEADLINE_FIGURES`].
 fn check_median_run(name: &str, max_late_percent: f64, max_wait_s: f64) {
-    let list_misses = |seed| {
+    let (mut pass_count, mut misses) = (0, Vec::new());
+    for seed in 1.. {
         let (scenario, mut limits) = load_template(name).generate(seed).unwrap();
-        let record = play_scenario(&scenario, seed);
-        assert_eq!(check_record(&scenario, &record).first(), None, "{name} with seed {seed}");
         limits.promise.retain(|figure, _| !DEADLINE_FIGURES.contains(figure));
-        let (figures, mut misses) = limits.check(&scenario, &record, Level::Promise);
-        misses.retain(|miss| !miss.starts_with("AcceptedMaxS") || figures.accepted_max_s > max_wait_s);
+        let (figures, failures) = limits.check(&scenario, &play_scenario(&scenario, seed), Level::Promise);
+        let failure = failures.iter().find(|failure| !failure.starts_with("AcceptedMaxS"));
+        assert_eq!(failure, None, "{name} with seed {seed}");
         let late_percent = 100.0 * figures.late_count as f64 / figures.entry_count as f64;
-        eprintln!("{name} with seed {seed}: {late_percent:.2}% late, longest wait {:.0} s", figures.accepted_max_s);
-        misses.extend((late_percent > max_late_percent).then(|| format!("{late_percent:.2}% of the entries are late")));
-        misses
-    };
-    let misses = LATE_SEEDS.map(list_misses);
-    let missed_count = misses.iter().filter(|misses| !misses.is_empty()).count();
-    assert!(2 * missed_count < misses.len(), "{name} with the seeds {LATE_SEEDS:?}: {misses:#?}");
+        // A template above the guaranteed rate may refuse entries for longer.
+        let is_admitted = !matches!(name, "babble_periodic" | "counter_capacity");
+        let wait_s = figures.accepted_max_s.max(if is_admitted { figures.latency_s.max } else { 0.0 });
+        let p99_slots = figures.latency_slots.p99;
+        let summary = format!("seed {seed}: {late_percent:.2}% late, p99 {p99_slots:.0} slots, at most {wait_s:.0} s");
+        eprintln!("{name} with {summary}");
+        if late_percent <= max_late_percent
+            && wait_s <= max_wait_s
+            && (name != "covert" || p99_slots <= COVERT_P99_SLOTS)
+        {
+            pass_count += 1;
+        } else {
+            misses.push(summary);
+        }
+        assert!(2 * misses.len() < LATE_SEED_COUNT, "{name}: {misses:#?}");
+        if 2 * pass_count > LATE_SEED_COUNT {
+            return;
+        }
+    }
 }
 
 macro_rules! define_tests {

@@ -22,9 +22,11 @@ impl Node {
     /// transmitter if this node receives that leader well, and no relay passes on its vote.
     pub(in crate::node) fn compute_unheard_slots(&self) -> Option<(Slot, Slot)> {
         let vote_slot = self.grid.peers[self.signer.index].reputation.vote_slot();
-        let slots =
-            self.health.unheard_slots().filter(|&(first_slot, _)| vote_slot < first_slot && !self.is_stalled(self.now));
-        let poll = self.grid.plan.as_ref().filter(|plan| plan.is_obeyed() && plan.schedule().plan.has_proposal());
+        // A node that is not heard cannot ask for a block that it has missed, and then verifies no certificate.
+        let has_progress = !self.is_stalled(self.now) || self.is_lagging();
+        let slots = self.health.unheard_slots().filter(|&(first_slot, _)| vote_slot < first_slot && has_progress);
+        let plan = self.grid.plan.as_ref().filter(|plan| plan.is_obeyed() || self.is_lagging() && plan.is_followed());
+        let poll = plan.filter(|plan| plan.schedule().plan.has_proposal());
         let Some(schedule) = poll.map(|plan| plan.schedule()) else { return slots };
         let (invitees, leader, slot) =
             (schedule.get_invitees(), &self.grid.peers[schedule.plan.leader], schedule.start.slot());
