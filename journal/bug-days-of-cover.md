@@ -25,3 +25,19 @@ for its duration; `restore` does it.
 ## Tests
 
 `days_of_cover_*` in `crates/node/src/tests/reads.rs`
+
+## Days without stock
+
+A depot that was out of an item and is resupplied had its issues divided by all observed days: 55 days of cover for 10 in `valley.test.js`.
+The average now omits each date that opens and closes without usable stock and has no issue, as stock-out adjustment does in medical logistics.
+`opening_stocks` has that stock for the last 96 dates. A block that advances the date carries the stock before it, and a dated entry corrects the dates since.
+
+| Rejected | Why |
+|---|---|
+| Only days with issues | A monthly distribution would read as one day of cover |
+| The days from the last issue to the resupply | It also drops the stocked days before a theft or an expiry |
+| Reconstruction from the movements | Movements have no expiry dates or recalls |
+| A small remainder counts as no stock | It guesses from a quantity |
+
+A depot that hands out everything in a few days and then waits for the next truck now shows the rate of those days, which errs towards a shortage.
+A supply with `occurred_on` was also booked under the date of its block, and now has its own.

@@ -68,7 +68,7 @@ handover was never booked. Now every row is entered. A row that matches a pendin
 |---|---|---|
 | A scan waits on an offline phone, its goods are given on paper, rice is counted, and the phone reconnects | The scan was a live issue after the count: 5 kg too little | A scan that is marked as given on paper is no longer sent. Its row books it, with a date and a lot. Sending it unless a count or a midnight lay between would have protected the allowance sooner, but needs a second copy of the count rules in the browser. |
 | A sheet's goods left after a count. Half of its rows are booked, and the item is counted again. | The remembered `is_counted: false` answered for the new count: 990 L for 993 | The question lists its counts, and the console answers and remembers by count |
-| A receipt waits 25 s on a phone whose date is a day behind, after that day's count | It was dated yesterday and reclassified: 5,000 L for 5,300 | It is backdated only by the midnights that the device's clock passed during the wait. A wrong clock that passes its own midnight then still misdates it. |
+| A receipt waits 25 s on a phone whose date is a day behind, after that day's count | It was dated yesterday and reclassified: 5,000 L for 5,300 | It is backdated only by the midnights that the device's clock passed during the wait. A wrong clock that passed its own midnight still misdated it; see `console-in-a-stall.md`. |
 | A row is booked on its own date, the date changes, and the card is scanned | No comparison | Such a row is recent by running time too |
 | A basket of rice and oil is scanned after an issue of rice | "Issued earlier", silent about the oil; "Issue again" doubled the rice | The card names and offers the rest |
 

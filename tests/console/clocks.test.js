@@ -33,11 +33,7 @@ async function getLedgerDate() {
  * @param {string} date
  */
 async function stateDate(date) {
-  for (const { url, token } of cluster.nodes) {
-    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
-    const body = JSON.stringify({ date, time: "10:00" });
-    assert.ok((await fetch(`${url}/v1/date`, { method: "PUT", headers, body })).ok);
-  }
+  for (const depotNode of cluster.nodes) await depotNode.stateDate(date);
   await waitUntil(async () => assert.equal(await getLedgerDate(), date));
 }
 

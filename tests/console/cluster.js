@@ -90,6 +90,13 @@ export class ClusterNode {
     return allowances.find((allowance) => allowance.item === item)?.used ?? NaN;
   }
 
+  /** @param {string} date The supervisor states that it is 10:00 on this date. */
+  async stateDate(date) {
+    const headers = { Authorization: `Bearer ${this.token}`, "Content-Type": "application/json" };
+    const body = JSON.stringify({ date, time: "10:00" });
+    assert.ok((await fetch(`${this.url}/v1/date`, { method: "PUT", headers, body })).ok);
+  }
+
   async waitUntilReady() {
     await waitUntil(async () => assert.equal((await this.sendRequest("status")).state, "ready"));
   }

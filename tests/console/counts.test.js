@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import {
+  advanceDeviceClock,
   answerQuestion,
   assertVerdict,
   blockRequests,
@@ -236,6 +237,22 @@ describeOnDevices("later counts", 1, ({ depot, node, openAs }) => {
     await submitSheet(page, {});
     await clearResults(page);
     assert.equal(await fetchStock(node, "diesel"), oldStock + 595 + 90);
+  });
+
+  it("does not date a waiting receipt by the midnight of the device's wrong clock", async (test) => {
+    const [page, oldStock] = [await openAs(test, "supervisor", "Stock"), await fetchStock(node, "oil")];
+    await submitCount(page, { oil: String(oldStock / 1000) });
+    await clearResults(page);
+    await openPage(page, "Stock");
+    await advanceDeviceClock(page, Date.parse(today) - 10_000 - Date.now());
+    const unblock = await blockRequests(page, "**/v1/entries");
+    await openReceipt(page, "oil", { Quantity: "300" });
+    await submitDialog(page);
+    await page.clock.setFixedTime(Date.parse(today) + 20_000);
+    unblock();
+    await clickButton(page, "No, they arrived after the count");
+    await clearResults(page);
+    assert.equal(await fetchStock(node, "oil"), oldStock + 300_000);
   });
 
   it("takes no cut-off while a receipt is unsent on the device", async (test) => {

@@ -172,6 +172,19 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     assert.equal(await page.getByText("Old data").count(), 0);
   });
 
+  it("names a card that looks like a path as invalid", async (test) => {
+    const page = await openAs(test, "clerk", "Households");
+    for (const card of ["..", ".", "../STATUS", "/", "%2E%2E", "?A#B"]) {
+      await page.getByLabel("Card number").fill(card);
+      await page.keyboard.press("Enter");
+      await page.getByText(`Invalid card "${card}": expected`).waitFor();
+    }
+    await openPage(page, "Counter");
+    await setBasket(page, { rice: "5", "Multiply by the household's size": true });
+    await scanCard(page, "..");
+    await waitForText(locateCard(page, "Card .."), /Invalid card "\.\."/);
+  });
+
   it("keeps a page's form on the screen below many result cards", async (test) => {
     const page = await openAs(test, "clerk", "Households");
     for (let count = 0; count < 4; count++) {

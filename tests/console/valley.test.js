@@ -24,6 +24,7 @@ await Promise.all([
   cluster
     .getNode(2)
     .commitEntry({ kind: "transfer", item: "rice", quantity: 2500, counterparty: 3, reference: "TRK-07" }),
+  cluster.getNode(3).commitEntry({ kind: "issue", item: "kerosene", quantity: 20_000, recipient: "clinic-1" }),
   ...Object.entries({ SOON: 30, LATER: 400 }).map(([lot, dayCount]) =>
     cluster
       .getNode(3)
@@ -35,6 +36,7 @@ await cluster.getNode(3).commitEntry({ kind: "receive", ...movingLot, expires_on
 await cluster.commitOperation("set-date", getFutureDate(10));
 await cluster.getNode(3).commitEntry({ kind: "transfer", ...movingLot, counterparty: 2 });
 await cluster.getNode(3).commitEntry({ kind: "transfer", item: "diesel", quantity: 6000, counterparty: 2 });
+await cluster.getNode(3).commitEntry({ kind: "receive", item: "kerosene", quantity: 100_000 });
 
 describeOnDevices("valley page", 3, ({ openAs }) => {
   it("lists the depots that ran out, the trucks to them, the expiring lots and the old waybill", async (test) => {
@@ -46,11 +48,17 @@ describeOnDevices("valley page", 3, ({ openAs }) => {
     await clickButton(page, "diesel");
     await waitForText(
       page.getByRole("region", { name: "By depot" }).locator("tbody"),
-      /^Depot 1 0 L Out of stock Depot 2 0 L 6 000 L ?then 3 days Out of stock Depot 3 14 000 L No issues/,
+      /^Depot 1 0 L Out of stock Depot 2 0 L 6 000 L ?then under a day Out of stock Depot 3 14 000 L No issues/,
     );
     await waitForText(locateRow(page, "Expiring lots", "SOON"), /^amoxicillin SOON Depot 3 .* 500 dose$/);
     await waitForText(locateRow(page, "Expiring lots", "ROAD"), /Depot 2 in transit on waybill 3-\d+ .* 70 dose$/);
     await waitForText(locateRow(page, "Old waybills", "TRK-07"), /Depot 2 → Depot 3 .* 2 500 kg rice 10 days$/);
+  });
+
+  it("leaves the days without stock out of a resupplied depot's rate of issue", async (test) => {
+    const page = await openAs(test, "auditor", "Valley");
+    await clickButton(page, "kerosene");
+    await waitForText(locateRow(page, "By depot", "Depot 3"), /100 000 L 10 days/);
   });
 
   it("summarizes 150 depots and lists the most urgent first", async (test) => {

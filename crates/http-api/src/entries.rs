@@ -101,10 +101,16 @@ pub struct EntryReply {
     pub index: Option<u64>,
     /// The entry's number at this depot: the `target_sequence` of a reversal, and the `waybill` of a transfer.
     pub sequence: Option<u64>,
+    /// The number that the entry would have had at its acceptance. A sheet's `after_sequence` counts it by this number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accepted_sequence: Option<u64>,
     /// The ledger's date at the commit. It is null for an entry that release 0.1.0 stored.
     pub date: Option<Date>,
     /// The changes of stock, with the lots that the ledger picked. They are null whenever `date` is.
     pub movements: Option<Vec<EntryMovement>>,
+    /// In a search with `with_predictions`: the `movements` that a pending entry would have if the queue committed next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predicted_movements: Option<Vec<EntryMovement>>,
     /// The entry that undid this one. `outcome` stays `applied`, but the goods must not be handed over.
     pub reversed_by: Option<ReversedBy>,
     /// A lot that this issue took, and that has expired since. `outcome` stays `applied`, but it must not be handed over.

@@ -43,7 +43,7 @@ pub struct ItemCover {
     pub in_transit: u64,
     /// `in_transit` without expired and recalled lots.
     pub usable_in_transit: u64,
-    /// The mean quantity issued on a day, net of reversals.
+    /// The mean quantity issued on a day, net of reversals. The days on which the depot had no usable stock are left out.
     pub daily_issue: f64,
     /// `usable_stock` divided by `daily_issue`. It is 0 if the item was held and no usable stock is left, and otherwise null
     /// if nothing was issued.

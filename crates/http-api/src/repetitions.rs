@@ -1,6 +1,7 @@
 //! The fields with which a client has the node look for an earlier record of the same event.
 
 use serde::{Deserialize, Serialize};
+use slotledger_ledger::Date;
 use utoipa::ToSchema;
 
 /// Makes the node ask before it accepts an entry that may repeat another.
@@ -13,6 +14,8 @@ pub struct RepetitionCheck {
     pub age_s: u32,
     /// The height of the data that the person saw. The node asks about any later entry of the same kind and goods.
     pub displayed_height: Option<u64>,
+    /// The ledger's date that the device knew when the entry was made, which the entry therefore cannot precede.
+    pub displayed_date: Option<Date>,
 }
 
 /// The entries that a person has said a request does not repeat.

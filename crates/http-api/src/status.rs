@@ -23,6 +23,8 @@ pub struct NodeStatus {
     pub stale: bool,
     /// Why the node refuses a read of the ledger's state with this `min_height`, or marks it stale.
     pub stale_reason: Option<String>,
+    /// The depot's own date, if it has a source. It runs on while a stall keeps `date` back.
+    pub depot_date: Option<Date>,
     /// Names the clocks that contradict `date`.
     pub date_alarm: Option<String>,
     /// Whether the node has caught up since it started.

@@ -4,7 +4,7 @@
  */
 
 /** @import { Question } from "./question.js" */
-/** @import { Catalog, EntryRequest, NewQueueEntry, Prediction, Session, Status, Submission } from "./types.js" */
+/** @import { Card, Catalog, EntryRequest, NewQueueEntry, Prediction, Session, Status, Submission } from "./types.js" */
 
 const REQUEST_TIMEOUT_MS = 12_000;
 const SEARCH_LIMIT = 200;
@@ -112,7 +112,18 @@ function createRepetitionCheck({ createdUnixMs, duplicateCheck }) {
     created_unix_ms: createdUnixMs,
     age_s: Math.max(0, Math.round((Date.now() - createdUnixMs) / 1000)),
     displayed_height: duplicateCheck?.displayedHeight,
+    displayed_date: duplicateCheck?.displayedDate,
   };
+}
+
+/**
+ * Throws for `.` and `..`, which a browser resolves as relative paths even if they are percent-encoded.
+ * @param {Card} [card]
+ * @returns {string}
+ */
+export function getHouseholdPath(card = "") {
+  if (/^\.{0,2}$/.test(String(card))) throw new ApiError(422, `invalid card "${card}": expected letters or digits`);
+  return `households/${encodeURIComponent(card)}`;
 }
 
 export class Api {

@@ -1,5 +1,6 @@
 /** @file Keeps checking the cards of recorded issues, because any depot may replace one and officers may suspend it. */
 
+import { getHouseholdPath } from "./api.js";
 import { isHouseholdIssue } from "./entry.js";
 import { startPolling } from "./polling.js";
 
@@ -49,7 +50,7 @@ export class CardChecks {
     const uncheckedIssues = issues.filter((entry) => this.getStatus(entry) === "unchecked");
     for (const entry of new Set([...uncheckedIssues.toReversed(), ...routineIssues])) {
       /** @type {Household} */
-      const { status, height } = await api.read(`households/${encodeURIComponent(entry.request.household ?? "")}`);
+      const { status, height } = await api.read(getHouseholdPath(entry.request.household));
       const oldStatus = this.getStatus(entry);
       this.#checks.set(entry.id, { status, height, rescanCount: entry.rescanCount });
       if (status !== oldStatus) handleChange();

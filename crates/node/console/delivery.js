@@ -1,6 +1,6 @@
 /** @file Sends the queue's entries, and retries each with its id until the node gives a final answer. */
 
-import { ApiError, INVALID_REQUEST_STATUSES, hasStatus, isQuestion } from "./api.js";
+import { ApiError, INVALID_REQUEST_STATUSES, getHouseholdPath, hasStatus, isQuestion } from "./api.js";
 import { describeResult } from "./entry-text.js";
 import {
   awaitsIssue,
@@ -259,7 +259,7 @@ export class Delivery extends EventTarget {
    */
   async #needsCurrentRegister({ request, isPerPerson }) {
     if (!this.#statusFeed.lastStatus.stale || request.household === undefined) return false;
-    const { stale, status } = await this.#api.read(`households/${encodeURIComponent(request.household)}`);
+    const { stale, status } = await this.#api.read(getHouseholdPath(request.household));
     return stale && (Boolean(isPerPerson) || status === "unknown");
   }
 
@@ -301,7 +301,7 @@ export class Delivery extends EventTarget {
    */
   async #resolveRequest({ request, isPerPerson, answers }) {
     if (!isPerPerson) return request;
-    const { size } = await this.#api.read(`households/${encodeURIComponent(request.household ?? "")}`);
+    const { size } = await this.#api.read(getHouseholdPath(request.household));
     // A card that may not collect has size 0. It is submitted with factor 1, so that the ledger gives the reason.
     return { ...createIssueRequest(request, multiplyLines(getLines(request), size || 1)), ...answers };
   }

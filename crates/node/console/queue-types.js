@@ -13,7 +13,8 @@
  *   accepted a `pending` entry, but not a `queued` one. The ledger `rejected` an entry; the node `refused` a request.
  * @property {number | null} firstTriedHeight `null` until the first try.
  * @property {number} [openTryCount] The tries that the node has not refused.
- * @property {{displayedHeight: number}} [duplicateCheck] The user cannot have seen the effect of later blocks.
+ * @property {{displayedHeight: number, displayedDate?: string}} [duplicateCheck] The user cannot have seen the effect of
+ *   later blocks, and has made the entry on that date of the ledger or later.
  * @property {string} [prerequisiteId] The entry that must be applied before this one is sent.
  * @property {string} [replacedId] The entry that is removed when this one is inserted.
  * @property {Question} [question] The entry waits until the user answers it, or its cause ends.

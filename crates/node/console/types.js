@@ -47,6 +47,7 @@
  * @property {Quantity} [book_quantity]
  * @property {string} [occurred_on]
  * @property {boolean} [is_counted]
+ * @property {string[]} [counted_ids]
  * @property {number[]} [counted_sequences]
  * @property {number[]} [uncounted_sequences]
  * @property {DistinctFrom} [distinct_from]
@@ -95,6 +96,8 @@
  * @property {EntryRequest} entry
  * @property {string | null} [date]
  * @property {Movement[] | null} [movements]
+ * @property {Movement[]} [predicted_movements]
+ * @property {number} [accepted_sequence]
  * @property {Remainder[]} [remainders]
  * @property {{sequence: number | null} | null} [reversed_by]
  */
@@ -204,6 +207,7 @@
  * @property {string} state
  * @property {boolean} stale
  * @property {string} date
+ * @property {string | null} [depot_date]
  * @property {string | null} [date_alarm]
  * @property {string} software_version
  * @property {number} rule_version

@@ -35,6 +35,8 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
     };
     let stale_reason = view.get_stale_reason().or(lag_reason).map(|reason| reason.to_string());
     let stale_reason = stale_reason.or(check_min_height(ledger.height(), min_height).err());
+    let clock = crate::http::read_clock(shared);
+    let depot_date = shared.replica.lock().calendar.get_own_date(ledger, clock).map(|(date, _)| date);
     let status = NodeStatus {
         height: ledger.height(),
         state_root: hex::encode(ledger.state_root()),
@@ -42,6 +44,7 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
         explanation: String::new(),
         stale: stale_reason.is_some(),
         stale_reason,
+        depot_date,
         date_alarm: shared.replica.lock().calendar.alarm().map(str::to_owned),
         is_recovered: view.is_recovered,
         history_gaps: view.gaps.iter().map(to_history_gap).collect(),

@@ -16,7 +16,7 @@ pub use self::{
     waybills::{WaybillLineView, WaybillView},
 };
 use crate::{
-    Date, DepotLimits, DepotWeight, ItemIndex, Ledger, LotCode, Officers, OperationResult, Proposal,
+    Date, DepotLimits, DepotWeight, ItemIndex, Ledger, LotCode, Officers, OperationResult, Proposal, UsableParcel,
     state::{Parcel, RecalledLots, Shipment, Stock, SuspendedDepot, Waybill, sum_quantities},
 };
 
@@ -185,6 +185,22 @@ impl Ledger {
     pub fn iter_lots(&self, depot: Option<NodeIndex>) -> impl Iterator<Item = LotView> {
         let ids = (depot.unwrap_or(0), 0)..=(depot.unwrap_or(NodeIndex::MAX), ItemIndex::MAX);
         self.state.scan::<Stock>(ids).flat_map(|((depot, item), stock)| self.describe_lots(depot, item, stock.parcels))
+    }
+
+    /// Iterates over the stock of all depots without the recalled lots, by depot and item.
+    pub fn iter_usable_parcels(&self) -> impl Iterator<Item = UsableParcel> {
+        self.state.scan::<Stock>((0, 0)..=(NodeIndex::MAX, ItemIndex::MAX)).flat_map(|((depot, item), stock)| {
+            let recalled_lots = self.get_recalled_lots(item);
+            let parcels = stock.parcels.into_iter();
+            parcels.filter(move |parcel| parcel.lot_code().is_none_or(|code| !recalled_lots.contains(code))).map(
+                move |Parcel { lot, quantity }| UsableParcel {
+                    depot,
+                    item,
+                    quantity,
+                    expires_on: lot.map(|lot| lot.expires_on),
+                },
+            )
+        })
     }
 
     /// Returns the recalled lots of `item`.

@@ -45,7 +45,7 @@ export function createCheck({ api, queue, displayedHeight = api.getKnownHeight()
  * @returns {Promise<CheckedRequest | null>} `null` if the user has cancelled.
  */
 export async function checkRequest(context, request, check = createCheck(context), isOpen = () => true) {
-  const duplicateCheck = { displayedHeight: check.displayedHeight };
+  const duplicateCheck = { displayedHeight: check.displayedHeight, displayedDate: context.statusFeed.lastStatus.date };
   const ownCounts = request.kind !== "count" && { distinct_from: { ids: check.ownCountIds } };
   const answers = {};
   let prediction = null;

@@ -8,6 +8,7 @@ import { formatDate, getItem, getItemName } from "../format.js";
 import { convertToAmount } from "../quantity.js";
 import { createScannableInput } from "../scanner.js";
 import { openEntryDialog } from "./entry-dialog.js";
+import { createPastDateInput } from "./time-input.js";
 
 /** @import { Context, EntryRequest, QueueEntry } from "../types.js" */
 
@@ -69,10 +70,8 @@ function describeCountAnswers(sheet) {
  * @param {(sheet: Sheet, card: string) => void} handleSuccess
  */
 function openRowDialog(context, sheet, hint, scan, handleSuccess) {
-  const { catalog, statusFeed } = context;
-  const date = createElement("input", { type: "date", required: true, value: sheet.date });
-  // The ledger's date stands still during an outage, and so does the status of a node that is down.
-  date.max = [statusFeed.lastStatus.date, getValleyDate(catalog, Date.now())].sort().at(-1) ?? "";
+  const { catalog } = context;
+  const date = Object.assign(createPastDateInput(context), { value: sheet.date });
   const card = Object.assign(createScannableInput(), { autofocus: sheet.date !== "" });
   const goods = createBasketInput(catalog, [...new Set([...listSheetItems(context), ...catalog.items])]);
   const lotInputs = new Map(

@@ -1,5 +1,6 @@
 /** @file The inputs for dates, and for when goods moved. */
 
+import { getValleyDate } from "../dates.js";
 import { createElement, createField } from "../dom.js";
 
 /** @import { Context } from "../types.js" */
@@ -19,13 +20,32 @@ export function createDateInput(lastDate = MAX_DATE) {
 
 /**
  * @param {Context} context
+ * @returns {HTMLInputElement} For a date up to today. The ledger's date stands still during an outage, so the depot's and
+ *   the device's count too.
+ */
+export function createPastDateInput({ catalog, statusFeed }) {
+  const input = createDateInput();
+
+  function updateMaxDate() {
+    const { date, depot_date: depotDate } = statusFeed.lastStatus;
+    input.max = [date, depotDate ?? date, getValleyDate(catalog, Date.now())].sort().at(-1) ?? date;
+  }
+
+  updateMaxDate();
+  // Midnight may pass while the input is open.
+  for (const type of ["focus", "input"]) input.addEventListener(type, updateMaxDate);
+  return input;
+}
+
+/**
+ * @param {Context} context
  * @param {string} legend
  * @returns {TimeInput} It has no default, because a wrong "now" books goods that a count has seen a second time.
  */
-export function createTimeInput({ statusFeed }, legend) {
+export function createTimeInput(context, legend) {
   const createRadio = () => createElement("input", { type: "radio", name: "time", required: true });
   const [now, earlier] = [createRadio(), createRadio()];
-  const date = createDateInput(statusFeed.lastStatus.date);
+  const date = createPastDateInput(context);
   const dateField = createField("Date", date);
 
   function updateDate() {

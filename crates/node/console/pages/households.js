@@ -1,5 +1,6 @@
 /** @file A household's allowances in the current period. */
 
+import { getHouseholdPath } from "../api.js";
 import { createQuantityColumn } from "../columns.js";
 import { openFlagCardDialog, openReplaceCardDialog } from "../dialogs/corrections.js";
 import { createButton, createElement, createNote, createTable, updateText } from "../dom.js";
@@ -78,7 +79,7 @@ export function createHouseholdsPage(context) {
       const requestedCard = card;
       if (card === "") return;
       /** @type {Household} */
-      const household = await read(`households/${encodeURIComponent(card)}`);
+      const household = await read(getHouseholdPath(card));
       if (requestedCard !== card) return;
       updateText(title, `Card ${card}`);
       updateText(statusText, describeHousehold(catalog, household));

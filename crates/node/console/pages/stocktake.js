@@ -1,6 +1,6 @@
 /** @file The stocktake: one sheet for all items and lots, counted as of its cut-off. */
 
-import { createDateInput } from "../dialogs/time-input.js";
+import { createPastDateInput } from "../dialogs/time-input.js";
 import {
   createAlert,
   createButton,
@@ -17,7 +17,7 @@ import { openDialog } from "../forms.js";
 import { createLedgerPage } from "../ledger-page.js";
 import { describeError } from "../polling.js";
 import { describeCutOff, renderPaperSheet } from "../stocktake/paper.js";
-import { fetchRecentEntries, renderRecentEntries } from "../stocktake/recent-entries.js";
+import { fetchRecentEntries, isConfirmation, renderRecentEntries } from "../stocktake/recent-entries.js";
 import { reviewCounts } from "../stocktake/review.js";
 import { createRowInputs } from "../stocktake/rows.js";
 import { fetchSheet, getStorageKey, getWaybillName, loadSheet, saveSheet } from "../stocktake/sheet.js";
@@ -30,8 +30,9 @@ import { renderWaybills } from "../stocktake/waybills.js";
  * @param {Context} context
  * @param {(sheet: Sheet) => void} setSheet
  */
-function openEarlierCountDialog({ api, statusFeed }, setSheet) {
-  const date = createDateInput(statusFeed.lastStatus.date);
+function openEarlierCountDialog(context, setSheet) {
+  const { api } = context;
+  const date = createPastDateInput(context);
   const sequence = createElement("input", {
     inputMode: "numeric",
     pattern: "\\d{1,12}",
@@ -193,12 +194,12 @@ export function createStocktakePage(context) {
     const entries = loadedSheet && (await fetchRecentEntries(api, loadedSheet));
     if (!sheet || !entries || sheet !== loadedSheet) return;
     const names = sheet.waybills.map(getWaybillName);
-    const newWaybills = waybills.filter(
-      (row) => row.is_open && row.receiver === depot && !names.includes(getWaybillName(row)),
-    );
+    const newWaybills = waybills
+      .filter((row) => row.is_open && row.receiver === depot && !names.includes(getWaybillName(row)))
+      .filter((row) => !entries.earlier.some(({ entry }) => isConfirmation(entry, row)));
     sheet.waybills.push(...newWaybills);
     if (newWaybills.length > 0) saveSheet(api, sheet);
-    recentEntries = entries;
+    recentEntries = entries.later;
     updateTicks(sheet);
   }).element;
 }

@@ -12,8 +12,16 @@ import { addTick, removeTick } from "./sheet.js";
 /** @import { Catalog, EntryRequest, Submission, Waybill } from "../types.js" */
 /** @import { EditSheet, Sheet } from "./sheet.js" */
 
-/** An issue's goods leave after its verdict. */
-const DOCUMENT_KINDS = ["receive", "confirm", "transfer", "write_off"];
+/**
+ * @param {EntryRequest} entry
+ * @returns {boolean} Whether its goods move before it is typed. An issue's goods leave after its verdict, and the node
+ *   asks about a load that this depot sends back.
+ */
+function isDocument({ kind, counterparty }) {
+  return kind === "return"
+    ? counterparty === undefined
+    : ["receive", "confirm", "transfer", "write_off"].includes(kind);
+}
 
 /**
  * @param {EntryRequest} entry
@@ -25,18 +33,34 @@ export function isConfirmation(entry, { sender, waybill }) {
 }
 
 /**
+ * @param {Submission} submission
+ * @returns {string} The key of its tick. A pending entry has no sequence number.
+ */
+function getTickName({ id }) {
+  return `Entry ${id}`;
+}
+
+/**
  * @param {Api} api
  * @param {Sheet} sheet
- * @returns {Promise<Submission[]>} The depot's entries without a card since the cut-off that stand or are pending.
+ * @returns {Promise<{earlier: Submission[], later: Submission[]}>} The depot's entries without a card: those before the
+ *   cut-off that are still pending, and those since that stand, are pending or are ticked.
  */
-export async function fetchRecentEntries(api, { afterSequence, date }) {
+export async function fetchRecentEntries(api, { afterSequence, date, ticks }) {
   /** @param {Submission} submission */
-  const precedesCutOff = ({ sequence, date: entryDate }) =>
-    afterSequence === null ? (entryDate ?? date) < date : (sequence ?? Infinity) <= afterSequence;
-  const { submissions } = await api.searchSubmissions({ without_card: true, allow_stale: true }, precedesCutOff);
-  return submissions.filter(
-    (each) => each.id && !precedesCutOff(each) && ["pending", "applied"].includes(getSubmissionState(each)),
-  );
+  const precedesCutOff = ({ sequence, accepted_sequence: acceptedSequence, date: entryDate }) =>
+    afterSequence === null
+      ? (entryDate ?? date) < date
+      : Math.min(sequence ?? Infinity, acceptedSequence ?? Infinity) <= afterSequence;
+  const filter = { without_card: true, with_predictions: true, allow_stale: true };
+  const { submissions } = await api.searchSubmissions(filter, precedesCutOff);
+  /** @param {Submission} submission */
+  const isListed = (submission) =>
+    getTickName(submission) in ticks || ["pending", "applied"].includes(getSubmissionState(submission));
+  return {
+    earlier: submissions.filter((each) => precedesCutOff(each) && getSubmissionState(each) === "pending"),
+    later: submissions.filter((each) => each.id && !precedesCutOff(each) && isListed(each)),
+  };
 }
 
 /**
@@ -50,23 +74,20 @@ export function renderRecentEntries(catalog, sheet, recentEntries, editSheet) {
   /** @param {EntryRequest} entry */
   const hasListedWaybill = (entry) => sheet.waybills.some((waybill) => isConfirmation(entry, waybill));
   const documents = recentEntries.filter(
-    ({ entry, movements }) =>
-      movements &&
-      !hasListedWaybill(entry) &&
-      DOCUMENT_KINDS.includes(entry.kind) &&
-      !/^\d/.test(entry.occurred_on ?? ""),
+    ({ entry }) => !hasListedWaybill(entry) && isDocument(entry) && !/^\d/.test(entry.occurred_on ?? ""),
   );
   // The node asks about the entries of a count that has only a date.
   return (sheet.afterSequence === null ? [] : documents.toReversed()).map((submission) => {
-    const { id, sequence, entry, movements } = submission;
-    const name = `Entry ${sequence}`;
-    const lines = (movements ?? [])
+    const { id, sequence, entry } = submission;
+    const [name, movements] = [getTickName(submission), submission.movements ?? submission.predicted_movements ?? []];
+    const lines = movements
       .filter(({ kind }) => kind !== "transit_loss")
       .map((movement) => ({ ...movement, expires_on: entry.expires_on }));
     const input = createElement("input", { type: "checkbox", defaultChecked: name in sheet.ticks });
     input.onchange = () =>
       editSheet((stored) => (name in stored.ticks ? removeTick(stored, name) : addTick(stored, name, [{ id, lines }])));
-    const text = `${name}: ${[describeSubject(catalog, entry), ...describeGoods(catalog, submission)].join(", ")}`;
+    const description = [describeSubject(catalog, entry), ...describeGoods(catalog, { entry, movements })].join(", ");
+    const text = `${typeof sequence === "number" ? `Entry ${sequence}` : "Waiting entry"}: ${description}`;
     return createElement("label", { className: "checkbox" }, input, text);
   });
 }

@@ -25,27 +25,28 @@ const COMMIT_WAIT_S = 5;
  * Throws unless the node has every ticked entry.
  * @param {Context} context
  * @param {Sheet} sheet
- * @returns {Promise<number[]>} Their sequence numbers. The node asks about one that has no number yet.
+ * @returns {Promise<string[]>} Their ids.
  */
-async function fetchCountedSequences({ api }, sheet) {
-  const sequences = Object.entries(sheet.ticks).flatMap(([name, entries]) =>
+function fetchCountedIds({ api }, sheet) {
+  const ids = Object.entries(sheet.ticks).flatMap(([name, entries]) =>
     entries.map(async ({ id }) => {
       const submission = await api.findSubmission(id, COMMIT_WAIT_S);
-      if (submission && getSubmissionState(submission) !== "rejected") return submission.sequence;
-      throw new Error(`${name} is not confirmed. See its result on this page, or untick it and tick it again.`);
+      if (submission && !["rejected", "unknown"].includes(getSubmissionState(submission))) return id;
+      const subject = name.startsWith("Waybill") ? name : "A ticked entry";
+      throw new Error(`${subject} is not confirmed. See its result on this page, or untick it and tick it again.`);
     }),
   );
-  return (await Promise.all(sequences)).filter((sequence) => typeof sequence === "number");
+  return Promise.all(ids);
 }
 
 /**
  * @param {Sheet} sheet
  * @param {Count} count
- * @param {number[]} countedSequences
+ * @param {string[]} countedIds
  * @param {Lot[]} lots Those in stock now. The ledger knows their expiry dates, which may have been corrected.
  * @returns {EntryRequest}
  */
-function createCountRequest(sheet, { row, quantity }, countedSequences, lots) {
+function createCountRequest(sheet, { row, quantity }, countedIds, lots) {
   const isInStock = lots.some(({ item, lot }) => item === row.item && lot === row.lot);
   return {
     kind: "count",
@@ -56,8 +57,7 @@ function createCountRequest(sheet, { row, quantity }, countedSequences, lots) {
     reason_code: row.reason,
     counted_on: sheet.date,
     after_sequence: sheet.afterSequence ?? undefined,
-    // With both lists, the node still asks about any other entry whose order it cannot tell.
-    ...(countedSequences.length > 0 && { counted_sequences: countedSequences, uncounted_sequences: [] }),
+    counted_ids: countedIds.length > 0 ? countedIds : undefined,
   };
 }
 
@@ -72,13 +72,13 @@ function createCountRequest(sheet, { row, quantity }, countedSequences, lots) {
 async function checkCounts(context, sheet, counts) {
   const { api, catalog } = context;
   const check = createCheck(context);
-  const countedSequences = await fetchCountedSequences(context, sheet);
+  const countedIds = await fetchCountedIds(context, sheet);
   const { lots } = await api.read("lots", { depot: api.session.depot });
   const sharedAnswers = {};
   /** @type {CheckedCount[]} */
   const checkedCounts = [];
   for (const count of counts) {
-    const request = { ...createCountRequest(sheet, count, countedSequences, lots), ...sharedAnswers };
+    const request = { ...createCountRequest(sheet, count, countedIds, lots), ...sharedAnswers };
     const name = describeRow(catalog, count.row);
     const checked = await checkRequest(context, request, check, () => !context.signal.aborted).catch((error) => {
       throw hasStatus(error, 422) ? new Error(`${name}: ${describeError(error)}`) : error;

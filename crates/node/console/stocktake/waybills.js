@@ -42,7 +42,7 @@ function tickWaybill(sheet, waybill, entries) {
  * @param {EditSheet} editSheet
  */
 async function confirmWaybill(context, sheet, waybill, editSheet) {
-  const confirmations = (await fetchRecentEntries(context.api, sheet)).filter(({ entry }) =>
+  const confirmations = (await fetchRecentEntries(context.api, sheet)).later.filter(({ entry }) =>
     isConfirmation(entry, waybill),
   );
   if (confirmations.length > 0) return editSheet((stored) => tickWaybill(stored, waybill, confirmations));

@@ -14,12 +14,17 @@ use super::problem::{Problem, QueryError};
 use crate::shared::Shared;
 use crate::storage::{Reader, StorageError};
 
+const MAX_COUNTED_IDS: usize = 1000;
+
 /// The fields that submissions and predictions have beside those of their entry.
 #[derive(Deserialize, ToSchema)]
 pub(super) struct DraftFields {
     /// An answer to the question `current_date`, copied from its `fields`. It is not part of the entry's content.
     #[schema(value_type = Option<String>, pattern = "^(other|[0-9]{4}-[0-9]{2}-[0-9]{2})@-?[0-9]+$")]
     current_date: Option<DateAnswer>,
+    /// Like `counted_sequences`, by the entries' ids, which pending entries have too. It says nothing about other entries.
+    #[schema(max_items = 1000)]
+    counted_ids: Option<Vec<String>>,
     /// Asks the question `repetition` if the entry may record an event a second time.
     #[schema(inline)]
     repetition_check: Option<RepetitionCheck>,
@@ -30,15 +35,25 @@ pub(super) struct DraftFields {
 
 /// Parses the fields that submissions and predictions share.
 pub(super) fn parse_draft(shared: &Shared, mut body: JsonObject, principal: &Principal) -> Result<Draft, Problem> {
-    let DraftFields { current_date, repetition_check, distinct_from } =
-        body.split_fields(&["current_date", "repetition_check", "distinct_from"]).parse_fields()?;
+    let DraftFields { current_date, counted_ids, repetition_check, distinct_from } =
+        body.split_fields(&["current_date", "counted_ids", "repetition_check", "distinct_from"]).parse_fields()?;
     let (distinct_from, running_time) = (distinct_from.unwrap_or_default(), shared.running_clock.read_time());
     let repetition = repetition_check.map(|check| RepetitionDraft { check, distinct_from, running_time });
-    Ok(Draft { current_date, repetition, ..Draft::new(body.parse_fields()?, principal.name.clone(), principal.role) })
+    let counted_ids = counted_ids.unwrap_or_default();
+    if counted_ids.len() > MAX_COUNTED_IDS {
+        let detail = format!("counted_ids has {} ids, and the limit is {MAX_COUNTED_IDS}", counted_ids.len());
+        return Err(Problem::unprocessable(detail));
+    }
+    Ok(Draft {
+        current_date,
+        counted_ids,
+        repetition,
+        ..Draft::new(body.parse_fields()?, principal.name.clone(), principal.role)
+    })
 }
 
 /// Reads the clocks. Without a radio the node is not recovered, and the monotonic time has no use.
-pub(super) fn read_clock(shared: &Shared) -> HostClock {
+pub(crate) fn read_clock(shared: &Shared) -> HostClock {
     shared.wall_clock.read_clock(shared.driver.read_clock_us().unwrap_or_default())
 }
 

@@ -40,8 +40,10 @@ pub(super) fn create_reply(
         height: None,
         index: None,
         sequence: None,
+        accepted_sequence: None,
         date: None,
         movements: None,
+        predicted_movements: None,
         reversed_by: None,
         expired_lot: None,
         ticket: 0,
@@ -70,6 +72,7 @@ pub(super) fn describe_submission(
     };
     let mut reply = EntryReply {
         source: submission.source,
+        accepted_sequence: submission.context.acceptance.map(|acceptance| acceptance.sequence),
         ticket: submission.ticket,
         submitted_unix_ms: submission.submitted_unix_ms,
         ..create_reply(submission.id.unwrap_or_default(), entry, submitted_by, reading)

@@ -40,6 +40,7 @@ use httpdate::HttpDate;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(crate) use self::admission::read_clock;
 use self::auth::Authenticator;
 use self::extract::SharedState;
 use self::problem::Problem;

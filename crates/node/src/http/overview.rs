@@ -152,7 +152,7 @@ impl AddAssign for Supply {
 impl Supply {
     fn to_cover(self, item: &Item) -> ItemCover {
         let Self { stock, usable_stock, in_transit, usable_in_transit, daily_issue, was_held } = self;
-        // An empty depot issues nothing, so its `daily_issue` falls to 0 while the shortage lasts.
+        // An empty depot issues nothing, so its `daily_issue` is 0 after a long shortage.
         let count_days = |quantity: u64| match quantity {
             0 if was_held => Some(0.0),
             _ => (daily_issue > 0.0).then(|| quantity as f64 / daily_issue),
@@ -183,14 +183,13 @@ fn iter_supplies<'a>(
     }
     (0..).zip(&ledger.catalog().items).map(move |(item_index, item)| {
         let stock = ledger.get_stock(depot, item_index);
-        let issued_quantity = issues.quantities.get(&(depot, item_index)).map_or(0, |quantity| 0.max(*quantity));
         let (in_transit, usable_in_transit) = arrivals.get(&(depot, item.code.clone())).copied().unwrap_or_default();
         let supply = Supply {
             stock,
             usable_stock: stock - blocked_quantities.get(&item.code).unwrap_or(&0),
             in_transit,
             usable_in_transit,
-            daily_issue: issued_quantity as f64 / f64::from(issues.day_count.max(1)),
+            daily_issue: issues.compute_daily_issue(depot, item_index),
             was_held: ledger.has_held_item(depot, item_index),
         };
         (item, supply)

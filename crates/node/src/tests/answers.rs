@@ -113,6 +113,40 @@ fn entry_that_is_pending_when_the_sheet_opens_precedes_the_count_after_a_restart
     assert_eq!(items.map(|item| cluster.get_stock(item)), opening_stocks.map(|stock| stock + 528));
 }
 
+#[test]
+fn counted_ids_name_a_pending_entry_also_after_its_number_has_changed() {
+    let mut cluster = Cluster::start(get_today());
+    let opening_stock = cluster.get_stock("rice");
+    cluster.nodes.drain(2..).for_each(RunningNode::stop_node);
+    let node = &cluster.nodes[0];
+    let after_sequence = node.send_get("/v1/stocktake?allow_stale=true").json["after_sequence"].take();
+    for (id, quantity, occurred_on) in
+        [("later", 30, json!("now")), ("counted", 500, json!("now")), ("dated", 7, json!(get_today()))]
+    {
+        let receipt = json!({"kind": "receive", "item": "rice", "quantity": quantity, "occurred_on": occurred_on});
+        assert_eq!(post_entry(node, id, receipt, 0).status, 202);
+    }
+    let search = node.send_get("/v1/entries?id_prefix=counted&with_predictions=true&allow_stale=true").json;
+    assert_eq!(search["entries"][0]["predicted_movements"][0]["quantity"], 500, "{search}");
+    let mut count = json!({
+        "kind": "count", "item": "rice", "quantity": opening_stock + 498, "after_sequence": after_sequence,
+        "counted_on": get_today(), "has_unbooked_documents": false, "counted_ids": ["missing"],
+    });
+    post_entry(node, "count", count.clone(), 0).assert_problem(422, "counted_ids names \"missing\"");
+    count["counted_ids"] = json!(["counted"]);
+    let question = post_entry(node, "count", count.clone(), 0).json["question"].take();
+    assert_eq!(question["answers"][0]["fields"]["counted_sequences"].as_array().map(Vec::len), Some(1), "{question}");
+    count["is_counted"] = false.into();
+
+    cluster.restart_first_node(|_| ());
+    cluster.nodes.extend(cluster.configs[2..].iter().map(RunningNode::start));
+    cluster.nodes[0].wait_until_ready();
+    assert_eq!(post_entry(&cluster.nodes[0], "count", count, 180).json["outcome"], "applied");
+    let reply = cluster.nodes[0].send_get("/v1/entries/counted").json;
+    assert!(reply["sequence"].as_u64() > reply["accepted_sequence"].as_u64(), "{reply}");
+    assert_eq!(cluster.get_stock("rice"), opening_stock + 535);
+}
+
 /// Opens a sheet at node 0, and returns its count of `quantity` of rice.
 fn open_sheet(cluster: &Cluster, quantity: u64) -> Value {
     let sheet = cluster.nodes[0].send_get("/v1/stocktake?allow_stale=true").json;

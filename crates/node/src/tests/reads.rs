@@ -229,6 +229,62 @@ fn late_issue_from_before_the_first_issue_adds_no_observed_day() {
     assert_eq!(depot.get_issued_diesel(), (1, 4000.0));
 }
 
+/// Returns the `daily_issue` and `days_of_cover` of `item` at depot 2.
+fn read_cover(depot: &Depot, item: &str) -> [f64; 2] {
+    depot.store_blocks();
+    let overview = depot.read_path("/v1/overview?");
+    let cover = overview["depots"][2]["items"].as_array().unwrap().iter().find(|cover| cover["item"] == item).unwrap();
+    ["daily_issue", "days_of_cover"].map(|field| cover[field].as_f64().unwrap())
+}
+
+#[test]
+fn days_of_cover_omit_the_dates_without_stock() {
+    let receipt = json!({"kind": "receive", "item": "diesel", "quantity": 10_000, "occurred_on": "now"});
+    // The last issue is booked on its date, or on a later one. The date advances daily, or in jumps.
+    for (booking_day, day_step) in [(2, 1), (2, 30), (12, 1), (12, 30)] {
+        let mut depot = Depot::new();
+        let advance_date = |depot: &mut Depot, last_day: u16| {
+            let day = depot.ledger.date().count_days_since(depot.ledger.start_date());
+            (day + 1..=last_day)
+                .rev()
+                .step_by(day_step)
+                .collect::<Vec<_>>()
+                .iter()
+                .rev()
+                .for_each(|&it| depot.set_day(it));
+        };
+        depot.append_requests(2, &[create_diesel_issue(15_000)]);
+        advance_date(&mut depot, booking_day);
+        let mut last_issue = create_diesel_issue(5000);
+        last_issue["occurred_on"] = json!(depot.ledger.start_date().add_days(2));
+        depot.append_requests(2, &[last_issue]);
+        advance_date(&mut depot, 25);
+        depot.append_requests(2, std::slice::from_ref(&receipt));
+        advance_date(&mut depot, 26);
+        assert_eq!(read_cover(&depot, "diesel"), [4000.0, 2.5], "days 0, 1, 2, 25 and 26; {booking_day} {day_step}");
+
+        depot.set_day(400);
+        depot.set_day(26);
+        assert_eq!(read_cover(&depot, "diesel"), [4000.0, 2.5], "after a mistaken date; {booking_day} {day_step}");
+    }
+}
+
+#[test]
+fn days_of_cover_omit_the_dates_before_the_first_delivery_and_after_an_expiry() {
+    let mut depot = Depot::new();
+    let (start_date, item) = (depot.ledger.start_date(), "amoxicillin");
+    let lots = depot.ledger.get_lots(Some(2)).into_iter().filter(|lot| lot.item == item);
+    let create_write_off = |lot: slotledger_ledger::LotView| json!({"kind": "write_off", "item": item, "lot": lot.lot, "quantity": lot.quantity, "reason_code": "damaged"});
+    depot.append_requests(2, &Vec::from_iter(lots.map(create_write_off).chain([create_diesel_issue(1)])));
+    let create_receipt = |lot, last_day| json!({"kind": "receive", "item": item, "quantity": 100, "lot": lot, "expires_on": start_date.add_days(last_day)});
+    depot.set_day(10);
+    let issue = json!({"kind": "issue", "item": item, "quantity": 40, "recipient": "clinic-1"});
+    depot.append_requests(2, &[create_receipt("A", 12), issue]);
+    depot.set_day(20);
+    depot.append_requests(2, &[create_receipt("B", 500)]);
+    assert_eq!(read_cover(&depot, item), [10.0, 10.0], "days 10, 11, 12 and 20");
+}
+
 #[test]
 fn days_of_cover_are_unchanged_by_a_mistyped_set_back() {
     for has_gap in [false, true] {

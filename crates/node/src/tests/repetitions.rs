@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use slotledger_http_api::{DistinctFrom, Downtime, RepetitionCheck};
 use slotledger_ledger::{Date, EntryRequest, OccurredOn, Operation, Registration};
 use slotledger_replica::{
-    Finding, RepetitionDraft, Replica, RunningTime, Store, Submission, SubmissionContext, WriteBatch,
+    Finding, HostClock, RepetitionDraft, Replica, RunningTime, Store, Submission, SubmissionContext, WriteBatch,
 };
 
 use super::activity::search_ids;
@@ -27,6 +27,8 @@ struct Clocks {
     downtime: Option<Downtime>,
     includes_unlisted: bool,
     displayed_height: Option<u64>,
+    displayed_date: Option<Date>,
+    host_hours: f64,
 }
 
 impl Depot {
@@ -81,13 +83,16 @@ impl Depot {
             created_unix_ms: self.get_device_time_ms(clocks.device_hours),
             age_s: (clocks.age_hours * 3600.0) as u32,
             displayed_height: clocks.displayed_height,
+            displayed_date: clocks.displayed_date,
         };
         let running_time = RunningTime { start_ms: if clocks.has_restarted { now_ms } else { 0 }, now_ms };
         let Clocks { downtime, includes_unlisted, .. } = clocks;
         let distinct_from = DistinctFrom { downtime, includes_unlisted, ..DistinctFrom::default() };
         let draft = RepetitionDraft { check, distinct_from, running_time };
         let request = serde_json::from_value(request.clone()).unwrap();
-        Replica::new(self.genesis.catalog()).compare_request(&view, &reader, &request, &draft).unwrap()
+        let clock =
+            HostClock { unix_ms: self.get_device_time_ms(clocks.host_hours), monotonic_us: 0, is_continuous: true };
+        Replica::new(self.genesis.catalog()).compare_request(&view, &reader, &request, &draft, clock).unwrap()
     }
 
     /// Returns the text of the question, or the empty string.
@@ -265,7 +270,7 @@ fn movement_that_waited_behind_a_count_is_no_longer_now() {
         Finding::Dated(OccurredOn::Date(date)) => Some(date),
         _ => None,
     };
-    let clocks = Clocks { displayed_height, age_hours: 20.0, ..Clocks::default() };
+    let clocks = Clocks { displayed_height, age_hours: 20.0, host_hours: 20.0, ..Clocks::default() };
     assert_eq!(find_date("diesel", clocks), Some(depot.get_day(0)));
     assert_eq!(
         find_date("diesel", Clocks { age_hours: 0.0, ..clocks }),
@@ -283,6 +288,35 @@ fn movement_that_waited_behind_a_count_is_no_longer_now() {
         find_date("diesel", Clocks { displayed_height: Some(depot.ledger.height()), ..Clocks::default() }),
         None
     );
+}
+
+#[test]
+fn waiting_movement_is_not_dated_by_the_midnight_of_a_wrong_clock() {
+    let mut depot = Depot::new();
+    depot.commit_operation(Operation::SetDate(depot.get_day(1)));
+    let [yesterday, today] = [0, 1].map(|day| depot.get_day(day));
+    let list_dates = |clocks| match depot.compare_request(&create_receipt("rice", 5), clocks) {
+        Finding::Dated(date) => vec![json!(date)],
+        Finding::Repetition(question, _) => {
+            question.answers.iter().map(|it| it.fields["occurred_on"].clone()).collect()
+        }
+        Finding::New => Vec::new(),
+    };
+    // Hour 12 is the midnight before `today`. The entry has waited for 12 minutes.
+    for (device_hours, host_hours, displayed_date, expected_dates) in [
+        (11.9, 12.1, Some(yesterday), &[yesterday][..]),
+        (11.9, 22.0, Some(today), &[today]),
+        (11.9, 22.0, None, &[yesterday, today]),
+        (11.9, 22.0, Some(yesterday), &[yesterday, today]),
+        (11.9 - 48.0, 22.0, None, &[today]),
+        (11.9 - 48.0, 12.1, None, &[yesterday]),
+        (11.9 - 48.0, -48.0, None, &[yesterday, today]),
+        (22.0, 12.1, Some(yesterday), &[yesterday, today]),
+        (22.0, 22.2, Some(today.add_days(300)), &[today]),
+    ] {
+        let clocks = Clocks { device_hours, host_hours, displayed_date, age_hours: 0.2, ..Clocks::default() };
+        assert_eq!(json!(list_dates(clocks)), json!(expected_dates), "{device_hours} {host_hours} {displayed_date:?}");
+    }
 }
 
 #[test]

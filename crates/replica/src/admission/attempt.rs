@@ -25,6 +25,8 @@ pub struct Draft {
     pub source: Option<String>,
     /// The answer to the question `current_date`.
     pub current_date: Option<DateAnswer>,
+    /// The ids of entries that belong in the request's `counted_sequences`.
+    pub counted_ids: Vec<String>,
     /// Present if the client asks for a comparison with earlier entries.
     pub repetition: Option<RepetitionDraft>,
 }
@@ -32,7 +34,15 @@ pub struct Draft {
 impl Draft {
     /// Returns the draft of `request` without any optional field.
     pub fn new(request: EntryRequest, submitted_by: String, role: Role) -> Self {
-        Self { request, submitted_by, role, source: None, current_date: None, repetition: None }
+        Self {
+            request,
+            submitted_by,
+            role,
+            source: None,
+            current_date: None,
+            counted_ids: Vec::new(),
+            repetition: None,
+        }
     }
 
     pub(super) fn check_permission(&self) -> Result<(), Refusal> {

@@ -5,18 +5,25 @@ use std::ops::ControlFlow;
 use slotledger_ledger::{Acceptance, DepotHistory, EncodedEntry, PastEntry, PrepareError};
 
 use super::attempt::{Context, Draft};
+use super::counted_ids;
+use crate::queue::SubmissionQueue;
 use crate::refusal::{AdmissionError, Refusal};
 use crate::store::Store;
 
 /// Returns the entry of `draft`, unless its order against a committed or queued count needs an answer.
 pub(super) fn prepare_entry<S: Store>(
     context: &Context<S>,
-    Draft { request, .. }: &Draft,
+    queue: &SubmissionQueue,
+    Draft { request, counted_ids, .. }: &Draft,
 ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
     let Context { depot, ledger, .. } = *context;
+    let sequences = counted_ids::list_sequences(context, queue, counted_ids)?;
+    let request = &counted_ids::add_sequences(request, &sequences);
     ledger.prepare_entry(depot, &context.list_queued_entries(), request, context).map_err(|error| match error {
         PrepareError::Request(error) => error.into(),
-        PrepareError::Question(question) => Refusal::Question(question).into(),
+        PrepareError::Question(question) => {
+            Refusal::Question(counted_ids::remove_sequences(question, &sequences)).into()
+        }
         PrepareError::Refused(rejection) => Refusal::Contradiction(rejection.describe(ledger.catalog())).into(),
         PrepareError::History(error) => AdmissionError::Store(error),
     })

@@ -11,6 +11,7 @@ use slotledger_ledger::{Answer, Card, CardNumber, Date, EntryKind, EntryRequest,
 
 use super::attempt::{Draft, RepetitionDraft};
 use super::similarity::Event;
+use crate::calendar::{Calendar, HostClock};
 use crate::records::{Candidate, RunningTime, Submission, SubmissionState};
 use crate::refusal::{AdmissionError, Refusal};
 use crate::replica::Replica;
@@ -26,6 +27,8 @@ const MAX_PRESENT_AGE_S: u32 = 20;
 const DAY_S: u32 = 86_400;
 /// A question lists this many entries with other quantities, and counts the rest.
 const MAX_LISTED_COUNT: usize = 3;
+/// A question offers at most this many dates: the earliest possible ones, and today.
+const MAX_OFFERED_DATES: usize = 8;
 
 /// The result of [`Replica::compare_request`].
 #[derive(Debug)]
@@ -46,14 +49,25 @@ impl Replica {
         store: &S,
         request: &EntryRequest,
         repetition: &RepetitionDraft,
+        clock: HostClock,
     ) -> Result<Finding, S::Error> {
         let &RepetitionDraft { check, ref distinct_from, running_time } = repetition;
         let is_downtime_overnight = self.is_downtime_overnight.or(repetition.get_downtime_answer());
         let queued = &self.queue.list_queued_submissions(store)?;
         let queued_requests = queued.iter().map(|submission| view.ledger.describe_entry(&submission.entry));
         let pending_replacements = queued_requests.filter_map(|it| it.household.zip(it.new_card)).collect();
-        Comparison { view, queued, pending_replacements, check, distinct_from, running_time, is_downtime_overnight }
-            .compare_request(request, store)
+        Comparison {
+            view,
+            calendar: &self.calendar,
+            clock,
+            queued,
+            pending_replacements,
+            check,
+            distinct_from,
+            running_time,
+            is_downtime_overnight,
+        }
+        .compare_request(request, store)
     }
 
     /// Refuses `draft` if it may be a repetition. Otherwise returns it with the time at which its goods moved.
@@ -62,13 +76,14 @@ impl Replica {
         view: &View,
         store: &S,
         draft: &'a Draft,
+        clock: HostClock,
     ) -> Result<Cow<'a, Draft>, AdmissionError<S::Error>> {
         let Some(repetition) = &draft.repetition else { return Ok(Cow::Borrowed(draft)) };
         // An auditor may predict, but states nothing.
         if draft.role >= Role::Clerk {
             self.is_downtime_overnight = self.is_downtime_overnight.or(repetition.get_downtime_answer());
         }
-        match self.compare_request(view, store, &draft.request, repetition).map_err(AdmissionError::Store)? {
+        match self.compare_request(view, store, &draft.request, repetition, clock).map_err(AdmissionError::Store)? {
             Finding::New => Ok(Cow::Borrowed(draft)),
             Finding::Dated(occurred_on) => {
                 let request = EntryRequest { occurred_on: Some(occurred_on), ..draft.request.clone() };
@@ -81,6 +96,8 @@ impl Replica {
 
 struct Comparison<'a> {
     view: &'a View,
+    calendar: &'a Calendar,
+    clock: HostClock,
     /// The submissions that will execute before the request, in their order.
     queued: &'a [Submission],
     /// The old and the new card of each replacement among them.
@@ -126,11 +143,10 @@ impl Comparison<'_> {
             earlier.request.kind == EntryKind::Count && event.may_share_goods(earlier) && self.is_unseen(candidate)
         };
         if has_moved && (self.check.age_s > MAX_PRESENT_AGE_S || unanswered().any(is_unseen_count)) {
-            // A device's clock may be behind, so the entry is older only by the midnights that it has waited through.
-            let device_date = self.get_date(self.check.created_unix_ms.saturating_add(self.get_age_ms()));
-            let age_days = device_date.to_epoch_days().saturating_sub(self.get_created_date().to_epoch_days());
-            let date = self.get_created_date().clamp(ledger.date().subtract_days(age_days), ledger.date());
-            return Ok(Finding::Dated(OccurredOn::Date(date)));
+            return Ok(match self.calendar.list_creation_dates(ledger, self.check, self.clock)[..] {
+                [date] => Finding::Dated(OccurredOn::Date(date)),
+                ref dates => Finding::Repetition(ask_about_date(dates), None),
+            });
         }
         Ok(Finding::New)
     }
@@ -357,6 +373,15 @@ impl Comparison<'_> {
 
 fn get_window_ms(event: &Event) -> u64 {
     if event.is_household_issue() { SHIFT_DURATION_MS } else { VISIT_DURATION_MS }
+}
+
+/// Returns the question on which of `dates` the goods of a waiting entry moved.
+fn ask_about_date(dates: &[Date]) -> Question {
+    let offered_dates = dates.iter().take(MAX_OFFERED_DATES - 1).chain(dates.iter().skip(MAX_OFFERED_DATES - 1).last());
+    let answers = offered_dates.map(|date| Answer::new(date.format_in_full(), json!({"occurred_on": date})));
+    let text = "This entry has waited on the device, and the clocks do not show on which date it was made. When did the \
+                goods move?";
+    Question::new("occurred_on", text, answers)
 }
 
 fn create_question(event: &Event, text: String, distinct_from: &DistinctFrom) -> Question {

@@ -4,6 +4,7 @@
 //! is then checked against exactly the entries that will execute before it.
 
 mod attempt;
+mod counted_ids;
 mod counts;
 mod duplicates;
 mod preconditions;
@@ -11,9 +12,12 @@ mod retry;
 mod series;
 mod similarity;
 
-use slotledger_core_api::SubmitError;
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_http_api::{Role, get_bound_depot};
-use slotledger_ledger::{Acceptance, EncodedEntry, Movement, Outcome, RequestError};
+use slotledger_ledger::{Acceptance, EncodedEntry, EntryKind, Movement, Outcome, RequestError};
 
 use self::attempt::Context;
 pub use self::attempt::{Attempt, Draft, RepetitionDraft};
@@ -137,6 +141,17 @@ impl Replica {
         Ok(Series::new(view, &self.queue.list_queued_submissions(store)?))
     }
 
+    /// Returns the movements that each queued entry would have if the queue committed next.
+    pub fn predict_queued_movements<S: Store>(
+        &self,
+        view: &View,
+        store: &S,
+    ) -> Result<BTreeMap<Ticket, Vec<Movement>>, S::Error> {
+        let submissions = self.queue.list_queued_submissions(store)?;
+        let series = Series::new(view, &submissions);
+        Ok(submissions.iter().zip(series.entries()).map(|(it, entry)| (it.ticket, entry.movements.clone())).collect())
+    }
+
     /// Appends `draft` to `series`, unless its submission would be refused. Returns its sequence number and its outcome.
     pub fn extend_series<S: Store>(
         &mut self,
@@ -164,7 +179,12 @@ impl Replica {
     ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
         let Context { view, depot, ledger, clock, .. } = *context;
         let content = ledger.resolve_request(&draft.request)?;
-        let draft = &*self.check_repetition(view, context.store, draft)?;
+        let (draft, repetition_result) = match self.check_repetition(view, context.store, draft, clock) {
+            // The question says that the entry would be recorded, which is false for a count that a later one supersedes.
+            Err(error) if draft.request.kind == EntryKind::Count => (Cow::Borrowed(draft), Err(error)),
+            result => (result?, Ok(())),
+        };
+        let draft = &*draft;
         // An auditor may predict, but states nothing.
         let date_answer = draft.current_date.filter(|_| draft.role >= Role::Clerk);
         // Only a prediction gets here with a stale view, and its reply says so.
@@ -172,13 +192,14 @@ impl Replica {
             self.calendar.check_entry(&view.ledger, depot, &content, date_answer, clock)?;
         }
         let context = &Context { pending_sheets: &self.pending_sheets, ..*context };
-        let entry = ledger.attribute_entry(depot, &counts::prepare_entry(context, draft)?, &draft.submitted_by);
+        let entry =
+            ledger.attribute_entry(depot, &counts::prepare_entry(context, &self.queue, draft)?, &draft.submitted_by);
         let expected_lots = draft.request.expected_lots.as_deref().unwrap_or_default();
         (ledger.check_expected_lots(depot, &context.list_queued_entries(), &entry, expected_lots))
             .map_err(|error| Refusal::Contradiction(error.to_string()))?;
         if ledger.is_submitter_omitted(&entry, &draft.submitted_by) {
             return Err(Refusal::NoRoomForSubmitter(entry.as_bytes().len(), draft.submitted_by.clone()).into());
         }
-        Ok(entry)
+        repetition_result.map(|()| entry)
     }
 }

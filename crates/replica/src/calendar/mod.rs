@@ -6,6 +6,7 @@
 mod alarm;
 mod gate;
 mod hold;
+mod past_date;
 mod question;
 mod sources;
 

@@ -100,6 +100,12 @@ impl DateSources {
         self.statement
     }
 
+    /// Returns the time at `now_us` according to the statement, if that has a time of day.
+    pub fn get_stated_time_ms(&self, now_us: i64) -> Option<u64> {
+        let Statement { unix_ms, monotonic_us, .. } = self.statement?;
+        Some(unix_ms?.saturating_add_signed((now_us - monotonic_us) / 1000))
+    }
+
     pub fn is_host_clock_confirmed(&self) -> bool {
         self.is_host_clock_confirmed
     }

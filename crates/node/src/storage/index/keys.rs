@@ -2,7 +2,7 @@
 
 use slotledger_ledger::{Beneficiary, Card, CardNumber, Entry, FlagTarget, ItemIndex, Line};
 
-/// The search key of an entry that has goods and no card.
+/// The search key of an entry that has goods and no card, or is a return.
 pub const NO_CARD_KEY: i64 = i64::MIN;
 
 pub fn get_card_key(card: Card) -> i64 {
@@ -24,6 +24,10 @@ pub fn get_item_key(item: ItemIndex) -> i64 {
     -1 - i64::from(item)
 }
 
+pub fn is_item_key(key: i64) -> bool {
+    (get_item_key(ItemIndex::MAX)..0).contains(&key)
+}
+
 pub fn list_search_keys(entry: &Entry) -> Vec<i64> {
     let (lines, cards): (&[Line], Vec<Card>) = match entry {
         Entry::Issue { beneficiary, lines } | Entry::LateIssue { beneficiary, lines, .. } => match *beneficiary {
@@ -39,12 +43,13 @@ pub fn list_search_keys(entry: &Entry) -> Vec<i64> {
         &Entry::ReplaceCard { old_card, new_card } => (&[], vec![old_card.into(), new_card]),
         &Entry::Flag(FlagTarget::Card(card)) => (&[], vec![card.into()]),
         &Entry::CorrectExpiry { item, .. } => return vec![get_item_key(item)],
+        Entry::Return { .. } => return vec![NO_CARD_KEY],
         _ => return Vec::new(),
     };
     lines.iter().map(|line| get_item_key(line.item)).chain(cards.into_iter().map(get_card_key)).collect()
 }
 
 pub fn has_goods_without_card(search_keys: &[i64]) -> bool {
-    // The keys of items are negative, and those of cards are not.
-    search_keys.iter().max().is_some_and(|&key| key < 0)
+    // The keys of cards are above those of items.
+    search_keys.iter().max().is_some_and(|&key| is_item_key(key))
 }

@@ -6,7 +6,7 @@ use slotledger_ledger::{Card, EncodedEntry, ItemIndex, Ledger};
 use slotledger_replica::{Submission, SubmissionState};
 
 use super::effects::select_reversal;
-use super::keys::{NO_CARD_KEY, get_card_key, get_household_key, get_item_key, list_search_keys};
+use super::keys::{NO_CARD_KEY, get_card_key, get_household_key, get_item_key, is_item_key, list_search_keys};
 use super::unmatched_entries::decode_row;
 use super::updates::list_all_keys;
 use crate::storage::copies::select_twice;
@@ -64,7 +64,7 @@ impl SubmissionFilter {
 
     /// Returns whether a search by item can find `entry`.
     pub fn has_goods(entry: &EncodedEntry) -> bool {
-        list_search_keys(&entry.decode()).iter().any(|&key| key < 0)
+        list_search_keys(&entry.decode()).into_iter().any(is_item_key)
     }
 
     fn encode_card_keys(&self) -> Option<String> {
