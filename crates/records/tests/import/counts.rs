@@ -216,3 +216,68 @@ fn an_issue_of_an_earlier_month_keeps_its_date_and_a_future_one_is_refused() {
     }
     node.rename_file("future").assert_refused(&RECEIPT.replace("02-08", "10-02"), "", "2027-10-02");
 }
+
+#[test]
+fn an_older_count_keeps_a_later_return_or_confirmation() {
+    for row in ["confirm,diesel,40,1-1", "return,,,0-0"] {
+        let mut node = Node::new();
+        node.send_load(json!({"kind": "transfer", "item": "diesel", "quantity": 40, "counterparty": 0}));
+        node.type_entry(json!({"kind": "transfer", "item": "diesel", "quantity": 40, "counterparty": 1, "occurred_on": "2027-02-05"}));
+        node.import_file(&format!("date,kind,item,qty,waybill\n2027-02-10,{row}\n"), "").unwrap();
+        assert_eq!(get_change_after(&node, "date,item,counted\n2027-02-09,diesel,19950\n", BOOKED), -10, "{row}");
+    }
+}
+
+#[test]
+fn an_interrupted_import_resumes_before_its_count() {
+    for file in [
+        "id,date,kind,item,qty\na,2027-02-08,write_off,diesel,5\nb,2027-02-09,count,diesel,19990\n",
+        "kind,item,qty\nwrite_off,diesel,5\ncount,diesel,19990\nreceive,rice,7\n",
+    ] {
+        let mut node = Node::new();
+        node.step_limit = Some(1);
+        node.import_file(file, BOOKED).unwrap();
+        assert_eq!(get_change_after(&node, file, BOOKED), -10, "{file}");
+    }
+}
+
+#[test]
+fn a_booked_count_keeps_the_date_of_its_title() {
+    let node = Node::with_file("Date: 2027-02-07\nitem,counted\ndiesel,20050\n").rename_file("deliveries");
+    for (date, expected) in [("2027-02-06", 50), ("2027-02-09", 100)] {
+        assert_eq!(get_change_after(&node, &format!("Date: {date}\nkind,item,qty\nreceive,diesel,50\n"), ""), expected);
+    }
+}
+
+#[test]
+fn a_date_of_arrival_does_not_date_a_count() {
+    let mut node = Node::new();
+    scan_diesel(&mut node, 5, 600);
+    let file = "Date received,kind,item,qty\n2027-02-04,count,diesel,19990\n";
+    node.assert_asked(file, BOOKED, "counted_at", "line 2 (diesel)");
+    assert_eq!(get_change_after(&node, file, &format!("{BOOKED} --counted-at end")), -10);
+}
+
+#[test]
+fn a_count_with_a_book_quantity_follows_the_rows_of_earlier_dates() {
+    let (header, receipt) = ("date,kind,item,qty,book\n", "2027-02-08,receive,diesel,50,\n");
+    for (is_one_file, book_quantity) in [(true, 20_000), (true, 20_050), (false, 20_000), (false, 20_050)] {
+        let mut node = Node::new();
+        scan_diesel(&mut node, 7, 600);
+        let mut file = format!("{header}{receipt}");
+        if !is_one_file {
+            node.import_file(&std::mem::replace(&mut file, header.to_owned()), "").unwrap();
+        }
+        let file = format!("{file}2027-02-09,count,diesel,20040,{book_quantity}\n");
+        assert_eq!(get_change_after(&node.rename_file("counts"), &file, BOOKED), 33, "{file}");
+    }
+}
+
+#[test]
+fn an_older_count_keeps_the_first_receipt_of_an_item() {
+    let mut node =
+        Node::with_file("id,date,kind,item,qty,lot,expiry\na,2027-02-10,receive,amoxicillin,500,A,2028-01-31\n");
+    let file = "date,item,lot,expiry,counted\n2027-02-08,amoxicillin,A,2028-01-31,100\n";
+    node.import_file(file, BOOKED).unwrap();
+    assert_eq!(node.get_change("amoxicillin"), 600);
+}

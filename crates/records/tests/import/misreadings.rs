@@ -179,6 +179,7 @@ fn totals_by_item_are_refused_in_any_order_and_unit() {
         ("rice,100 / rice,12,,cancelled / diesel,30 / rice,50 / Total,192 / rice,162 / diesel,30", 7),
         ("rice,100 / diesel,30 / rice,50 / Totals by item / rice,140 / diesel,20", 6),
         ("rice,100 / diesel,30 / Total,130 / rice,100 / diesel,30", 5),
+        ("rice,100 / diesel,30 / Total / rice,70 / diesel,30 / rice,5", 5),
         ("rice,100 / rice,5,,,write_off / rice,50 / Total,155 / rice,150 / rice,5,,,write_off", 6),
         ("rice,7 / Subtotal,7 / rice,100 / rice,50 / Subtotal,150 / Summary total / rice,150", 8),
     ] {
@@ -189,7 +190,6 @@ fn totals_by_item_are_refused_in_any_order_and_unit() {
         ("rice,100 / diesel,200 / rice,50 / Total,350 / diesel,200 / rice,30", 5),
         ("diesel,200 / diesel,200 / rice,50 / Subtotal / rice,70 / diesel,400", 5),
         ("rice,100 / rice,50 / Total,150 / rice,150,,,write_off", 3),
-        ("rice,100 / diesel,30 / Total / rice,70 / diesel,30 / rice,5", 5),
     ] {
         assert_eq!(
             crate::parse_entries(format_rows(rows), &crate::create_catalog_options()).len(),
@@ -235,11 +235,13 @@ fn totals_by_supplier_or_day_are_refused() {
     let groups = "Totals,,,\nWFP,receive,rice,150\nICRC,receive,rice,15\n,receive,rice,165\n";
     assert_refused(format!("{suppliers}{groups}"), 7, "sums the rows above it");
     let days = "date,kind,item,qty\n2027-02-08,receive,rice,100\n2027-02-08,receive,rice,50\nTotals,,,\n";
-    assert_refused(format!("{days}2027-02-08,receive,rice,150\n"), 5, "sums the rows above it");
+    for quantity in [150, 100] {
+        assert_refused(format!("{days}2027-02-08,receive,rice,{quantity}\n"), 5, "sums the rows above it");
+    }
     for file in [
-        format!("{suppliers}Subtotal,,,165\nA,receive,rice,160\nA,receive,rice,5\nA,receive,rice,75\n"),
+        format!("{suppliers}Subtotal,,,165\nA,receive,rice,160\nA,receive,rice,6\nA,receive,rice,75\n"),
         format!("{days}2027-02-09,receive,rice,150\n"),
-        format!("{days}2027-02-08,receive,rice,100\n"),
+        format!("{days}2027-02-08,receive,rice,100\n").replace("Totals,,,", "Total,,,150"),
         "kind,item,qty\nreceive,rice,50\nreceive,rice,50\nTotal,,100\nreceive,rice,50\nreceive,rice,50\n".to_owned(),
     ] {
         assert!(parse_entries(file, &crate::create_catalog_options()).len() >= 3);
@@ -372,24 +374,26 @@ fn two_stacks_are_not_successive_counts_in_a_file_with_a_receipt() {
 }
 
 #[test]
-fn totals_by_a_column_are_told_from_the_next_section_by_their_parts() {
+fn fewer_rows_that_add_up_to_a_subtotal_are_refused_whatever_their_suppliers() {
     let build = |first: [&str; 3], second: [&str; 2]| {
         let format_row = |(group, quantity)| format!("{group},receive,rice,{quantity}\n");
         let rows = String::from_iter(first.into_iter().zip([100, 50, 15]).map(format_row));
         let totals = String::from_iter(second.into_iter().zip([15, 150]).map(format_row));
         format!("supplier,kind,item,qty\n{rows}Subtotal,,,165\n{totals}WFP,receive,rice,33\n")
     };
-    for first in [["WFP", "wfp", "ICRC"], ["WFP", "", "ICRC"]] {
-        assert_refused(build(first, ["ICRC", "WFP"]), 6, "or else the label on line 5");
-    }
-    for (first, second) in
-        [(["A"; 3], ["B"; 2]), (["A"; 3], ["A"; 2]), (["A", "A", "B"], ["A", "B"]), ([""; 3], [""; 2])]
-    {
-        assert_eq!(parse_entries(build(first, second), &create_catalog_options()).len(), 6);
+    for (first, second) in [
+        (["WFP", "wfp", "ICRC"], ["ICRC", "WFP"]),
+        (["WFP", "", "ICRC"], ["ICRC", "WFP"]),
+        (["A"; 3], ["B"; 2]),
+        ([""; 3], [""; 2]),
+    ] {
+        let file = build(first, second);
+        assert_refused(&file, 6, "or else the label on line 5");
+        assert_eq!(parse_entries(file.replace("Subtotal,,,165\n", ""), &create_catalog_options()).len(), 6);
     }
     let [first, second] = [200, 400].map(|quantity| format!("2027-02-10,receive,diesel,{quantity}\n"));
     let drums = format!("date,kind,item,qty\n{first}{first}Subtotal,,,400\n{second}{first}");
-    assert_eq!(parse_entries(drums, &create_catalog_options()).len(), 4);
+    assert_refused(drums, 5, "or else the label on line 4");
 }
 
 #[test]
@@ -402,7 +406,7 @@ fn a_total_without_a_figure_may_end_a_delivery_note() {
         "kind,item,qty,Delivery note\n".to_owned() + &String::from_iter(rows.split(" / ").map(format_row))
     };
     for (rows, entry_count) in [
-        ("rice,100 / diesel,30 / Total / rice,70 / diesel,20", 4),
+        ("rice,100 / diesel,30 / Total / rice,70 / diesel,20 / Total", 4),
         ("rice,100 / diesel,30 / Total / rice,100 / diesel,30 / Total", 4),
         ("rice,100 / rice,50 / Total: / rice,70 / Total: / rice,20 / Total:", 4),
         ("rice,100,DN-1 / diesel,30,DN-1 / Total / rice,100,DN-2 / diesel,30,DN-2", 4),
@@ -416,6 +420,7 @@ fn a_total_without_a_figure_may_end_a_delivery_note() {
     for (rows, line) in [
         ("rice,100 / diesel,30 / Total / rice,100 / diesel,30", 5),
         ("rice,100 / rice,50 / Total / rice,140", 5),
+        ("rice,100 / diesel,30 / Total / rice,70 / diesel,20", 5),
         ("rice,100 / rice,50 / Total / rice,150 / Total", 5),
         ("rice,100 / diesel,30 / Totals / rice,70 / diesel,20", 5),
         ("rice,100,DN-1 / diesel,30,DN-1 / Total / rice,100,DN-1 / diesel,30,DN-1", 5),

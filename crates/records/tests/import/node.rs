@@ -112,6 +112,8 @@ pub struct Node {
     pub gap_end_date: Option<Date>,
     /// The size of a bag of rice, if officers have changed it.
     pub bag_size: Option<u64>,
+    /// Whether the node still lists the depot's waybills.
+    pub lists_waybills: bool,
     /// The next import stops after this many submissions.
     pub step_limit: Option<usize>,
 }
@@ -127,6 +129,7 @@ impl Node {
             minutes: 12 * 60,
             gap_end_date: None,
             bag_size: None,
+            lists_waybills: true,
             step_limit: None,
         }
     }
@@ -230,7 +233,7 @@ impl Node {
         let depot = DepotState {
             date: ledger.date(),
             ration_periods: catalog.items.iter().filter_map(get_period).collect(),
-            waybills: ledger.iter_waybills(Some(0)).collect(),
+            waybills: ledger.iter_waybills(Some(0)).filter(|_| self.lists_waybills).collect(),
             settlement_dates: settlements.collect(),
             gap_end_date: self.gap_end_date,
             ..DepotState::default()

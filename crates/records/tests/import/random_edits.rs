@@ -382,6 +382,8 @@ impl World {
         };
         self.log +=
             &format!("  with {options:?}: {:?}\n", Vec::from_iter(plan.steps.iter().map(|step| step.describe())));
+        let repetition = self.node.clone().import_file(&file, &options).map(|plan| plan.steps);
+        assert!(repetition.as_ref().is_ok_and(Vec::is_empty), "a repetition with the same options gave {repetition:?}");
         self.record_import(index, &plan, first_line);
         self.documents[index].source = Some(source);
     }

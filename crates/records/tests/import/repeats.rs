@@ -3,7 +3,10 @@
 use serde_json::json;
 use slotledger_records::import::SubmissionState;
 
-use crate::{node::Node, parse_date};
+use crate::{
+    node::{Node, Stop},
+    parse_date,
+};
 
 const SKIP: &str = "--matching-rows skip";
 const BOOK: &str = "--matching-rows book";
@@ -278,4 +281,120 @@ fn the_date_of_a_confirmation_selects_among_the_waybills_with_its_reference() {
         "--changed-rows book",
         "no open waybill",
     );
+}
+
+#[test]
+fn a_dated_row_does_not_confirm_a_later_load_when_its_own_is_no_longer_listed() {
+    let file = "date,kind,item,qty,waybill\n2027-02-02,confirm,rice,4,WB-77\n";
+    let parse_waybill = |file: &str, settlement_date| {
+        let mut options = crate::create_catalog_options();
+        let depot = options.depot.as_mut().unwrap();
+        (depot.waybills[0].waybill, depot.waybills[0].sent_on) = (90, parse_date("2027-02-09"));
+        depot.settlement_dates.insert((3, 12), parse_date(settlement_date));
+        crate::parse_entries(file, &options)[0].request.waybill
+    };
+    assert_eq!(parse_waybill(file, "2027-02-02"), None);
+    assert_eq!(parse_waybill(&file.replace("WB-77", "3-90"), "2027-02-02"), Some(90));
+    // The sender has booked the waybill late.
+    assert_eq!(parse_waybill(file, "2027-01-20"), Some(90));
+}
+
+#[test]
+fn a_confirmation_is_recognized_after_its_waybill_has_left_the_list() {
+    for file in ["id,kind,item,qty,waybill\na,confirm,rice,4,WB-77\n", "kind,item,qty,waybill\nconfirm,rice,4,WB-77\n"]
+    {
+        let mut node = Node::new();
+        node.send_load(
+            json!({"kind": "transfer", "item": "rice", "quantity": 9, "counterparty": 0, "reference": "WB-77"}),
+        );
+        node.import_file(file, "").unwrap();
+        node.lists_waybills = false;
+        node.assert_booked(file, "", &[]);
+        let options = "--source-kind correction --changed-rows reverse";
+        node.assert_refused(&file.replace(",4,", ",5,"), options, "no open waybill");
+    }
+}
+
+#[test]
+fn a_waybill_that_was_typed_with_another_quantity_is_not_sent_again() {
+    for (header, cell) in [("id", "T-1"), ("No", "1"), ("date", "2027-02-10"), ("date", "2027-02-09")] {
+        for date in ["2027-02-10", "2027-02-12"] {
+            let mut node = Node::new();
+            node.type_entry(
+                json!({"kind": "transfer", "item": "rice", "quantity": 70, "counterparty": 2, "reference": "W-1"}),
+            );
+            node.set_date(date);
+            let file = format!("{header},kind,item,qty,to,waybill\n{cell},transfer,rice,75,2,W-1\n");
+            node.assert_asked(&file, "", "matching_rows", "may be entry 0 ");
+            node.import_file(&file, "--matching-rows skip --changed-rows reverse").unwrap();
+            assert_eq!(node.get_change("rice"), -75);
+        }
+    }
+}
+
+#[test]
+fn a_scan_may_be_of_any_day_between_its_submission_and_its_commit() {
+    let mut node = Node::new();
+    node.type_entry(json!({"kind": "issue", "item": "rice", "quantity": 5, "household": 17}));
+    node.submissions[0].submitted_on = parse_date("2027-02-08");
+    for date in ["2027-02-08", "2027-02-09", "2027-02-10"] {
+        node.assert_asked(&format!("date,card,Rice (kg)\n{date},17,5\n"), "", "matching_rows", "entry 0 ");
+    }
+    node.lose_disk();
+    node.assert_asked("id,date,kind,item,qty,card\na,2027-01-31,issue,rice,5,17\n", "", "matching_rows", "entry 0 ");
+}
+
+#[test]
+fn a_row_with_an_id_that_was_typed_on_its_day_is_asked_about() {
+    for id in
+        ["console-0123456789abcdef0123456789abcdef", "0123456789abcdef", "0123456789012345", "@0-0123456789abcdef"]
+    {
+        let mut node = Node::new();
+        node.type_entry_with_id(
+            id,
+            None,
+            json!({"kind": "receive", "item": "rice", "quantity": 5, "occurred_on": "now"}),
+        );
+        let file = "id,kind,item,qty,date\nGRN-7,receive,rice,5,2027-02-10\n";
+        node.assert_asked(file, "", "matching_rows", "may be entry 0 ");
+        node.assert_booked(&file.replace("02-10", "02-09"), "", &["receive rice 5"]);
+    }
+}
+
+#[test]
+fn an_issue_is_not_booked_again_as_a_late_issue_or_as_the_lines_of_a_basket() {
+    let file = "id,kind,item,qty,card,date\na,issue,rice,5,17,2027-02-09\n";
+    for file in [file, &remove_first_column(file)] {
+        Node::with_file(file).assert_booked(file, "--late", &[]);
+    }
+    let mut node =
+        Node::with_file("id,kind,item,qty,card\nB-1,basket,rice,5,17\nB-1,basket,kerosene,2,17\n").rename_file("other");
+    let rows = "kind,item,qty,card\nissue,rice,5,17\nissue,kerosene,2,17\n";
+    node.assert_asked(rows, "", "matching_rows", "(basket, 5 kg of rice, 2 l of kerosene, card 17)");
+    node.assert_booked(rows, SKIP, &[]);
+}
+
+#[test]
+fn a_column_that_is_added_later_makes_no_new_events() {
+    let receipt = "id,kind,item,qty,lot,expiry\nr,receive,amoxicillin,90,AMX1,2028-01-31\n";
+    let file = "kind,item,qty,counterparty\ntransfer,amoxicillin,9,3\n";
+    for (name, value) in [("lot", "AMX1"), ("id", "a"), ("date", "2027-02-09"), ("waybill", "W-1")] {
+        let mut node = Node::with_file(receipt).rename_file("loads");
+        node.import_file(file, "").unwrap();
+        let file = format!("kind,item,qty,counterparty,{name}\ntransfer,amoxicillin,9,3,{value}\n");
+        assert!(matches!(node.import_file(&file, ""), Err(Stop::Question(_))), "{file}");
+        node.import_file(&file, "--source-kind correction --matching-rows skip --changed-rows skip").unwrap();
+        assert_eq!(node.get_change("amoxicillin"), 81, "{file}");
+    }
+}
+
+#[test]
+fn each_line_of_a_scanned_basket_has_its_own_link() {
+    let (mut node, lines) =
+        (Node::new(), json!([{"item": "kerosene", "quantity": 1}, {"item": "rice", "quantity": 5}]));
+    node.type_entry(json!({"kind": "basket", "household": 17, "lines": lines}));
+    node.assert_booked("id,card,Rice (kg)\nT1,17,5\n", SKIP, &[]);
+    let (mut node, file) = (node.rename_file("fuel"), "id,card,Kerosene (l)\nF1,17,1\n");
+    node.assert_asked(file, "", "matching_rows", "may be entry 0 ");
+    node.assert_booked(file, SKIP, &[]);
 }

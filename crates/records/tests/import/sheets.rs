@@ -1,5 +1,7 @@
 //! A file without ids is a version of an earlier one or the next sheet, as its dates or its user say.
 
+use serde_json::json;
+
 use crate::node::{Node, Stop};
 
 const ROWS: &str = "kind,item,qty\nreceive,diesel,40\nreceive,diesel,60\n";
@@ -203,4 +205,86 @@ fn a_dated_file_that_is_saved_in_another_form_is_no_second_sheet() {
     let file = "Driver;Item;Quantity;Kind;Date\nAMINA;Rice;50.0;Receive;8 February 2027\n";
     node.assert_asked(file, "--source-kind sheet", "matching_rows", "may be entry 0 ");
     node.assert_booked(file, "", &[]);
+}
+
+#[test]
+fn a_growing_log_brings_back_no_rejected_or_reversed_row() {
+    let (mut node, file) = (Node::new(), format!("{ROWS}write_off,diesel,90000\n"));
+    node.import_file(&file, "--rejected-rows submit").unwrap();
+    node.reverse_entry(0);
+    node.assert_booked(&append_rows(&file, &[10]), "--source-kind log", &["receive diesel 10"]);
+    node.type_entry(json!({"kind": "receive", "item": "diesel", "quantity": 80_000, "occurred_on": "2027-02-09"}));
+    node.assert_booked(&append_rows(&file, &[10]), "--retry-rejected", &["write_off diesel 90000"]);
+    node.assert_booked(&append_rows(&file, &[10, 12]), "--retry-rejected", &["receive diesel 12"]);
+}
+
+#[test]
+fn an_undated_log_of_issues_books_no_row_again_in_a_later_ration_period() {
+    let create_file = |count| {
+        (1..=count).fold("kind,card,item,qty\n".to_owned(), |it, number| format!("{it}issue,17,rice,{number}\n"))
+    };
+    let mut node = Node::with_file(&create_file(1));
+    for (count, date, options) in [(2, "2027-02-11", "--source-kind log"), (3, "2027-03-02", ""), (4, "2027-03-03", "")]
+    {
+        node.set_date(date);
+        node.assert_booked(&create_file(count), options, &[&format!("issue rice {count} household=17")]);
+    }
+}
+
+#[test]
+fn a_dated_log_grows_on_any_day_and_after_one_answer_under_another_name() {
+    let (mut node, mut file) = (Node::with_file(RECEIPT), RECEIPT.to_owned());
+    for (date, name, options) in
+        [("2027-02-11", "receipts", ""), ("2027-02-12", "export", "--matching-rows skip"), ("2027-02-13", "export", "")]
+    {
+        node.set_date(date);
+        (node.name, file) = (name.to_owned(), format!("{file}{date},receive,rice,5\n"));
+        assert_eq!(node.clone().import_file(&file, "").is_ok(), options.is_empty(), "{file}");
+        node.assert_booked(&file, options, &["receive rice 5"]);
+    }
+}
+
+#[test]
+fn an_appended_row_that_equals_an_entry_of_another_file_is_asked_about_alone() {
+    let mut node = Node::with_file("id,kind,item,qty\na,receive,diesel,10\n").rename_file("log");
+    node.import_file(ROWS, "--matching-rows book").unwrap();
+    let file = append_rows(ROWS, &[10]);
+    node.assert_asked(&file, "--source-kind log", "matching_rows", "line 4 (receive, 10 l of diesel) may be entry 0 ");
+    node.assert_booked(&file, "--source-kind log --matching-rows book", &["receive diesel 10"]);
+}
+
+#[test]
+fn a_renamed_correction_is_noticed_by_its_date_or_its_columns() {
+    for (file, expected_code) in [
+        (RECEIPT, "matching_rows"),
+        ("Date: 2027-02-09\nkind,item,qty\nreceive,rice,50\n", "matching_rows"),
+        ("kind,item,qty,GRN\nreceive,rice,50,DN-5100\n", "source"),
+    ] {
+        let mut node = Node::with_file(file).rename_file("from the supplier");
+        node.set_date("2027-02-11");
+        node.assert_asked(&file.replace(",50", ",55"), "", expected_code, "");
+    }
+}
+
+#[test]
+fn two_numbered_versions_share_a_source() {
+    for (first_name, name) in [("Receipts_v1", "Receipts_v2"), ("Receipts (2)", "Receipts (3)")] {
+        let mut node = Node::new().rename_file(first_name);
+        node.import_file(RECEIPT, "").unwrap();
+        node.rename_file(name).assert_asked(&RECEIPT.replace("rice,50", "diesel,45"), "", "changed_rows", "entry 0 ");
+    }
+}
+
+#[test]
+fn an_equal_count_of_another_month_is_not_dropped() {
+    let options = "--has-unbooked-documents false --counted-at end";
+    for (name, [first_value, value]) in [("date", ["2027-01-31", "2027-02-28"]), ("No", ["1", "2"])] {
+        let create_file = |value| format!("item,counted,{name}\nrice,0,{value}\n");
+        let mut node = Node::with_file(&create_file(first_value));
+        node.set_date("2027-02-28");
+        if name != "date" {
+            node.assert_asked(&create_file(value), options, "matching_rows", "entry 0 ");
+        }
+        node.assert_booked(&create_file(value), &format!("{options} --matching-rows book"), &["count rice 0"]);
+    }
 }

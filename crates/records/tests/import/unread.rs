@@ -229,3 +229,33 @@ fn a_row_never_takes_its_date_from_another_row_or_from_a_guess() {
         );
     }
 }
+
+#[test]
+fn a_date_in_a_footer_a_comment_or_a_totals_row_is_asked_about() {
+    for footer in [
+        "Date: 2027-01-20,,",
+        "Signed: Ann,,2027-01-20",
+        ",,Ann 20/01/27",
+        "Form completed by Ann on 20 January",
+        "# handed to the office 2027-01-20",
+        "Total,50,Ann 2027-01-20",
+    ] {
+        assert_asked(format!("household,rice,signature\n5,50,\n{footer}\n"), "may have the date of the rows");
+    }
+    assert_not_asked("household,rice,signature\n5,50,\nTotal,50,Ann\n");
+}
+
+#[test]
+fn a_date_that_only_a_cancelled_row_has_is_not_dropped() {
+    let build = |name| format!("{name},household,rice,status\n2027-01-20,4,50,absent\n,5,50,\n");
+    assert_refused(build("date"), 3, "date is blank");
+    assert_asked(build("Handover day"), "2027-01-20");
+}
+
+#[test]
+fn a_title_that_only_resembles_a_depot_or_a_lot_is_no_error() {
+    for title in ["Lakeside depot 10 February 2027", "Goods received at depot: 2 trucks", "Stock at depot 10/02/2027"] {
+        assert_entries(format!("{title}\ndate,item,counted\n2027-02-10,diesel,3\n"), &["count diesel 3"]);
+    }
+    assert_not_asked("Lot AMX2\ndate,household,rice (kg)\n2027-02-10,17,10\n");
+}

@@ -252,3 +252,99 @@ fn a_removed_or_corrected_row_is_noticed_after_the_node_lost_its_disk() {
         node.rename_file("later").assert_booked(later_file, "", &["receive rice 60"]);
     }
 }
+
+#[test]
+fn an_edit_is_noticed_together_with_other_edits_under_another_name() {
+    let rows = "kind,item,qty\nreceive,diesel,40\nreceive,rice,60\n";
+    for (first_file, file, expected) in [
+        (rows, "kind,item,quantity\nreceive,diesel,40\nwrite_off,rice,7\n", [40, -7]),
+        (rows, "id,kind,item,qty\na,receive,diesel,40\nb,receive,rice,65\n", [40, 65]),
+        (ROWS_WITH_IDS, "kind,item,qty\nreceive,diesel,40\nreceive,rice,65\n", [40, 65]),
+        (ROWS_WITH_IDS, "id,kind,item,qty\na,receive,diesel,40\nc,receive,rice,60\n", [40, 60]),
+        (ROWS_WITH_IDS, "id,kind,item,qty\na,receive,rice,1\nb,receive,diesel,40\nc,receive,rice,60\n", [40, 61]),
+    ] {
+        let mut node = Node::with_file(first_file).rename_file("renamed");
+        assert!(node.import_file(file, "").is_err(), "{file}");
+        node.import_file(file, "--matching-rows skip --changed-rows reverse").expect(file);
+        assert_eq!([node.get_change("diesel"), node.get_change("rice")], expected, "{file}");
+    }
+}
+
+#[test]
+fn a_new_row_hides_no_cancelled_one() {
+    for (header, [first_key, second_key]) in [("id", ["a", "b"]), ("date", ["2027-02-09"; 2])] {
+        let header = format!("{header},kind,item,qty,status\n");
+        let mut node = Node::with_file(&format!("{header}{first_key},receive,diesel,40,done\n"));
+        let file = format!("{header}{second_key},receive,diesel,55,done\n{first_key},receive,diesel,0,cancelled\n");
+        node.assert_asked(&file, "", "changed_rows", "entry 0 ");
+        node.import_file(&file, REVERSE).unwrap();
+        assert_eq!(node.get_change("diesel"), 55);
+    }
+}
+
+#[test]
+fn an_ignored_edit_is_not_booked_by_the_next_version() {
+    let (mut node, file) = (Node::with_file(DATED_ROWS), DATED_ROWS.replace("60", "65"));
+    node.assert_booked(&file, "--changed-rows skip", &[]);
+    node.assert_booked(&format!("{file}2027-02-10,receive,oil,8\n"), "", &["receive oil 8"]);
+    assert_eq!(node.get_change("rice"), 60);
+}
+
+#[test]
+fn a_kept_entry_is_not_booked_again_from_its_returning_row() {
+    for (rows, options) in [(DATED_ROWS, "--matching-rows skip --changed-rows reverse"), (ROWS_WITH_IDS, REVERSE)] {
+        let mut node = Node::with_file(rows);
+        node.assert_booked(&remove_line(rows, 3), "--changed-rows book", &[]);
+        assert!(node.import_file(&rows.replace("60", "65"), "").is_err(), "{rows}");
+        node.import_file(&rows.replace("60", "65"), options).unwrap();
+        assert_eq!(node.get_change("rice"), 65, "{rows}");
+    }
+}
+
+#[test]
+fn a_line_that_inherits_the_id_of_a_reversed_one_is_not_booked_again() {
+    let kobo_header = "kind,item,qty,_parent_index,_submission__id\n";
+    for (header, suffix, options) in [(kobo_header, ",1,5001", ""), ("kind,item,qty\n", "", "--id-prefix week-2")] {
+        let [removed_row, kept_row] = ["receive,diesel,40", "receive,rice,60"].map(|row| format!("{row}{suffix}\n"));
+        let (mut node, file) = (Node::new(), format!("{header}{kept_row}"));
+        node.import_file(&format!("{header}{removed_row}{kept_row}"), options).unwrap();
+        node.reverse_entry(0);
+        node.assert_asked(&file, options, "matching_rows", "may be entry 1 ");
+        node.assert_booked(&file, &format!("{options} --matching-rows skip --source receipts"), &[]);
+    }
+}
+
+#[test]
+fn a_date_outside_the_column_of_dates_changes_no_row_with_an_id() {
+    for (title, names, [cells, later_cells]) in [
+        ("", "Export date", ["2027-02-09", "2027-02-10"]),
+        ("", "Delivery date,Arrival date", ["2027-02-02,", "2027-02-02,2027-02-09"]),
+        ("", "date", ["2027-01-22", "22/01/2027"]),
+        ("Report date: CELLS\n", "remark", ["2027-02-09", "2027-02-10"]),
+    ] {
+        let (mut node, options) = (Node::new(), "--ignore-other-columns --ignore-text");
+        let file = format!("{title}id,kind,item,qty,{names}\n1,receive,diesel,200,CELLS\n");
+        node.import_file(&file.replace("CELLS", cells), options).unwrap();
+        let longer_file = format!("{file}2,receive,rice,5,CELLS\n").replace("CELLS", later_cells);
+        node.assert_booked(&longer_file, options, &["receive rice 5"]);
+    }
+    let file = "Date: 2027-02-08\nid,kind,item,qty\n1,receive,diesel,40\n";
+    Node::with_file(file).assert_asked(&file.replace("02-08", "02-09"), "", "changed_rows", "differs from entry 0 ");
+}
+
+#[test]
+fn the_next_file_of_a_name_needs_no_answer_after_the_node_lost_its_disk() {
+    let mut node = Node::with_file(ROWS_WITH_IDS);
+    node.lose_disk();
+    node.assert_booked("id,kind,item,qty\nc,receive,oil,7\n", "", &["receive oil 7"]);
+    node.assert_asked("id,kind,item,qty\na,write_off,rice,3\n", "", "changed_rows", "differs from entry 0 ");
+}
+
+#[test]
+fn a_corrected_row_is_booked_after_a_reversal_whose_id_is_lost() {
+    let (mut node, file) = (Node::with_file(DATED_ROWS), DATED_ROWS.replace("60", "65"));
+    node.reverse_entry(1);
+    node.lose_disk();
+    node.host_notes.clear();
+    node.assert_booked(&file, "--matching-rows skip", &["receive rice 65"]);
+}

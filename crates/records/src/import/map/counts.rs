@@ -149,7 +149,7 @@ fn merge_group(mut group: Vec<ImportedEntry>, header: &Header, messages: &mut Me
 
 /// Returns the row of `group` that may be the total of the others. OpenBoxes has a bin without a name, and no totals.
 fn find_sum_of_bins<'a>(group: &'a [ImportedEntry], header: &Header) -> Option<&'a ImportedEntry> {
-    let get_quantity = |entry| read_goods(entry, true, header).map_or(0.0, |(_, quantity)| quantity);
+    let get_quantity = |entry| read_goods(entry, header).map_or(0.0, |(_, quantity)| quantity);
     let total: f64 = group.iter().map(get_quantity).sum();
     let names_no_bin = |entry: &ImportedEntry| {
         entry.bin.as_ref().is_none_or(|bin| split_words(bin).iter().any(|word| is_among(word, ALL_BINS_WORDS)))

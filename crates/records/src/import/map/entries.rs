@@ -52,7 +52,7 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         messages.record_result(row.line, result);
     }
     inherit_count_times(&mut entries);
-    check_item_totals(table, (&entries, &file.cancelled_entries), messages);
+    check_item_totals(table, &entries, &file.cancelled_entries, messages);
     remove_repeated_goods(table, &mut entries, messages);
     let mut entries = merge_lines(merge_counts(entries, &file.cancelled_entries, header, messages), messages);
     entries.retain_mut(|entry| {
@@ -63,7 +63,7 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         };
         messages.record_result(entry.line, result).is_some() && check_lot(entry, header, messages)
     });
-    number_entries(&mut entries, header.options);
+    number_entries(&mut entries, header.options, &mut file);
     file.has_date_column = header.contains(Column::Date);
     for entry in entries.iter().filter(|entry| entry.id.len() > MAX_ID_BYTES) {
         messages.add_error(entry.line, format!("id is longer than {MAX_ID_BYTES} bytes"));

@@ -321,7 +321,7 @@ fn remove_lateness(request: &EntryRequest) -> EntryRequest {
 
 /// Numbers the entries of a file without ids. With a prefix, the numbers are the ids. Without, they follow a hash of
 /// all entries as in version 0.1.0, and are aliases.
-pub(super) fn number_entries(entries: &mut [ImportedEntry], options: &ImportOptions) {
+pub(super) fn number_entries(entries: &mut [ImportedEntry], options: &ImportOptions, file: &mut FileIdentity) {
     if entries.iter().all(|entry| entry.identity.file_hash.is_none()) {
         return;
     }
@@ -329,7 +329,10 @@ pub(super) fn number_entries(entries: &mut [ImportedEntry], options: &ImportOpti
     let hash = hash_bytes(&serde_json::to_vec(&requests).expect("a request is representable in JSON"));
     for (entry_number, entry) in (1..).zip(entries).filter(|(_, entry)| entry.identity.file_hash.is_some()) {
         match &options.id_prefix {
-            Some(prefix) => (entry.id, entry.identity.file_hash) = (format!("{prefix}/{entry_number}"), None),
+            Some(prefix) => {
+                (entry.id, entry.identity.file_hash) = (format!("{prefix}/{entry_number}"), None);
+                file.row_ids.insert(entry.id.clone());
+            }
             None => entry.identity.aliases.push(format!("import-{hash}/{entry_number}")),
         }
     }

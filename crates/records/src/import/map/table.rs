@@ -13,6 +13,7 @@ use crate::import::{
     messages::{ImportError, MAX_FILE_BYTES, Messages},
     read::{
         csv_rows,
+        number::{DecimalMark, split_quantity},
         row::{CellDisplay, Row, is_formula_error},
         words::{is_among, normalize_key},
         xlsx_rows,
@@ -34,7 +35,7 @@ pub(super) struct Table<'a> {
     pub header: Header<'a>,
     /// The rows above the header, and those between its names and its hashtags.
     pub title_rows: Vec<Row>,
-    /// The rows under the header that have neither a figure nor goods, such as titles of sections and footers.
+    /// The rows under the header that have neither a figure nor goods, such as footers, and the text of totals rows.
     pub text_rows: Vec<Row>,
     pub rows: Vec<Row>,
     /// The rows whose status is void.
@@ -80,7 +81,7 @@ impl<'a> Table<'a> {
         }
         fill_merged_cells(&mut rows);
         let is_header = |row: &Row| row.values().eq(name_row.values()) || row.is_hashtag_row();
-        let text_rows = Vec::from_iter(rows.iter().filter(|row| is_text(row, &header) && !is_header(row)).cloned());
+        let mut text_rows = Vec::from_iter(rows.iter().filter(|row| is_text(row, &header) && !is_header(row)).cloned());
         let has_uniform_width = rows.iter().all(|row| row.record.len() == rows[0].record.len());
         let mut cancelled_rows = Vec::new();
         for row in std::mem::take(&mut rows) {
@@ -99,6 +100,13 @@ impl<'a> Table<'a> {
             }
         }
         let totals_rows = remove_totals(&mut rows, &header, messages);
+        for TotalsRow { row, .. } in totals_rows.iter().filter(|it| !is_text(&it.row, &header)) {
+            let is_number = |cell| {
+                [DecimalMark::Point, DecimalMark::Comma].iter().any(|&it| split_quantity(cell, Some(it)).is_ok())
+            };
+            let record = row.cells().filter(|cell| !is_number(cell)).collect();
+            text_rows.push(Row { line: row.line, record, ..Row::default() });
+        }
         rows.retain(|row| messages.record_result(row.line, header.check_cells(row)).is_some());
         Ok(Self { header, title_rows, text_rows, rows, cancelled_rows, totals_rows, file_hash: hasher.finalize() })
     }

@@ -22,27 +22,20 @@ const LABEL_WORDS: &str = "total totals subtotal subtotals sum totaux totale tot
 const SECTION_WORDS: &str = "subtotal sub page forward";
 /// The words of a label that announces several totals.
 const LIST_WORDS: &str = "totals subtotals totaux totales summary by per";
-const SUPPLIER_WORDS: &str = "supplier vendor donor station company brand";
 const QUALIFIER_WORDS: &str = "grand sub sous page running carried brought balance";
 const AMBIGUOUS_TOTAL_ERROR: &str = "the row is labelled as a total or sums the rows above it, but may be an \
                                                 entry; remove the row or the label, or unmerge its cells";
 
 /// A row that was ignored as a total.
-#[derive(Clone)]
 pub(super) struct TotalsRow {
-    pub line: u64,
-    /// Its cells outside the columns of figures.
-    pub text: String,
-    /// The code of the item that it sums, in lower case.
-    pub item: Option<String>,
-    /// Whether it has no figure, and its label does not just end a section.
+    pub row: Row,
+    /// Whether it sums one item.
+    pub has_item: bool,
+    pub has_figure: bool,
+    /// Whether its label announces several totals, and it has no figure.
     pub is_heading: bool,
-    /// Whether it is a heading such as `Total`, which may also be the empty sum under a note of several units.
-    pub may_end_section: bool,
-    /// Whether it has a figure, and its label just ends a section.
+    /// Whether its label just ends a section.
     pub is_subtotal: bool,
-    /// Whether it is a heading such as `Totals by supplier`.
-    pub names_groups: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,8 +92,7 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
     let add_row = |sums: &mut SumsByItem, row: &Row| {
         list_keys(row).for_each(|key| sums.entry(key).or_default().add_figures(&read_figures(row)));
     };
-    let [mut file_sums, mut running_sums, mut section_sums] =
-        [const { None }; 3].map(Option::<SumsByItem>::unwrap_or_default);
+    let [mut file_sums, mut running_sums, mut section_sums]: [SumsByItem; 3] = Default::default();
     for (row, _) in rows.iter().zip(&labels).filter(|(row, label)| **label <= Label::Weak && has_key(row)) {
         add_row(&mut file_sums, row);
     }
@@ -125,7 +117,7 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             (Label::Merged, false) => Some(count_summed_rows() > 1),
             (Label::Weak, false) => Some(header.get_cell(row, Column::Kind).is_none() || count_summed_rows() > 0),
             (_, false) => Some(true),
-            (Label::Weak, true) if !may_be_event(row, header) && has_plain_label(row, header) => {
+            (Label::Weak, true) if header.layout == Layout::Entries && !may_be_event(row, header) => {
                 (count_summed_rows() == 0).then_some(false)
             }
             (Label::Merged | Label::Weak, true) => (count_summed_rows() <= 1).then_some(false),
@@ -141,26 +133,15 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             Some(false) => [&mut running_sums, &mut section_sums].into_iter().for_each(|sums| add_row(sums, row)),
             Some(true) => {
                 messages.add_notice(row.line, "ignored: a totals row");
-                let is_section_label =
-                    |value| is_only_label(value) && split_words(value).iter().any(|word| is_among(word, SECTION_WORDS));
-                let texts = row.values().filter(|(cell_index, _)| !figure_indexes.contains(cell_index));
-                let texts = Vec::from_iter(texts.map(|(_, value)| value));
-                let ends_section = texts.iter().all(|value| is_section_label(value));
-                let has_figure = read_figures(row).iter().any(|figure| *figure != 0.0);
-                let (is_heading, words) = (!ends_section && !has_figure, split_words(&row.join_values()));
-                let name = header.get_cell(row, Column::Item).filter(|_| has_key(row));
+                let (words, has_figure) =
+                    (split_words(&row.join_values()), read_figures(row).iter().any(|it| *it != 0.0));
+                let has_word = |keywords| words.iter().any(|word| is_among(word, keywords));
                 totals_rows.push(TotalsRow {
-                    line: row.line,
-                    text: texts.join(" "),
-                    item: name
-                        .map(|name| header.options.find_item(name).map_or(name, |item| &item.code).to_lowercase()),
-                    is_heading,
-                    may_end_section: is_heading && !words.iter().any(|word| is_among(word, LIST_WORDS)),
-                    names_groups: !has_figure
-                        && words
-                            .windows(2)
-                            .any(|words| is_among(&words[0], "totals subtotals") && is_among(&words[1], "by per")),
-                    is_subtotal: ends_section && has_figure,
+                    row: row.clone(),
+                    has_item: has_key(row),
+                    has_figure,
+                    is_heading: !has_figure && has_word(LIST_WORDS),
+                    is_subtotal: has_word(SECTION_WORDS),
                 });
                 section_sums.retain(|key, _| has_key(row) && !list_keys(row).any(|own_key| own_key == *key));
             }
@@ -176,7 +157,7 @@ fn has_label(row: &Row, header: &Header, columns: &[Column]) -> bool {
 }
 
 /// Returns whether `row` has an id or a date, which a total lacks, or a supplier that is named like one.
-pub(super) fn may_be_event(row: &Row, header: &Header) -> bool {
+fn may_be_event(row: &Row, header: &Header) -> bool {
     let is_stated = |column| header.get_cell(row, column).is_some() && !has_label(row, header, &[column]);
     [Column::Id, Column::KoboId, Column::Date].into_iter().any(is_stated) || has_label(row, header, &[Column::Origin])
 }
@@ -203,15 +184,6 @@ fn find_label(row: &Row, header: &Header) -> Label {
             .values()
             .all(|(cell_index, _)| is_merged(cell_index) || header.list_figure_indexes().contains(&cell_index));
     labels.chain(has_only_figures.then_some(Label::Merged)).max().unwrap_or(Label::None)
-}
-
-/// Returns whether an ignored cell of `row` is a label and nothing else, outside a column of suppliers.
-fn has_plain_label(row: &Row, header: &Header) -> bool {
-    row.values().any(|(cell_index, value)| {
-        let cell = &header.cells[cell_index];
-        let names_supplier = split_words(&cell.name).iter().any(|word| is_among(word, SUPPLIER_WORDS));
-        cell.role == Role::Unknown && !names_supplier && is_label(value, header) && is_only_label(value)
-    })
 }
 
 /// Returns whether `value` is like `Total`, `Sub-total`, `Total diesel` or `January total`, and names nothing else.

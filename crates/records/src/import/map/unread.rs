@@ -118,8 +118,11 @@ fn list_samples(table: &Table, cell_index: usize) -> Vec<String> {
         _ => false,
     };
     let mut samples = Vec::new();
-    for value in
-        table.rows.iter().filter_map(|row| row.get_value(cell_index).filter(|value| !repeats_field(row, value)))
+    for value in table
+        .rows
+        .iter()
+        .chain(&table.cancelled_rows)
+        .filter_map(|row| row.get_value(cell_index).filter(|value| !repeats_field(row, value)))
     {
         if samples.len() < SAMPLE_COUNT && !samples.contains(&value) {
             samples.push(value);

@@ -215,7 +215,7 @@ pub(super) fn find_matching_lines(
         Vec::from_iter(names.map(|name| hash_key((line.subject, name))))
     };
     row_indexes.extend(claims.claim_lines(
-        |row| if is_row(row) && row.has_id() { list_name_keys(&row.line, Some(&row.entry.id)) } else { Vec::new() },
+        |row| if is_row(row) { list_name_keys(&row.line, row.has_id().then_some(&row.entry.id)) } else { Vec::new() },
         |booked| {
             if is_foreign(booked) && booked.is_standing() {
                 list_name_keys(&booked.line, booked.ids.first().map(|id| &**id))
