@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{NodeIndex, PublicKey};
-use slotledger_ledger::{Balance, DepotView, FlagView, LotCode, LotView, TransferView, WaybillView};
+use slotledger_ledger::{AfterSequence, Balance, DepotView, FlagView, LotCode, LotView, TransferView, WaybillView};
 use utoipa::ToSchema;
 
 /// A part of the state, with the height that it reflects.
@@ -26,9 +26,9 @@ pub struct AtHeight<Content> {
 pub struct Balances {
     /// One row for each depot and item.
     pub balances: Vec<Balance>,
-    /// The number of the last entry of this node's depot, committed or pending: the cut-off of a count that starts now. It
+    /// The last entry of this node's depot, committed or pending: the cut-off of a count that starts now. It
     /// is null before the depot's first entry, and while the node's disk is blocked.
-    pub after_sequence: Option<u64>,
+    pub after_sequence: Option<AfterSequence>,
 }
 
 /// The reply to `GET /v1/transfers`.

@@ -1,7 +1,7 @@
 //! The sheet with which a depot counts its stock.
 
 use serde::{Deserialize, Serialize};
-use slotledger_ledger::{Date, LotCode, WaybillView};
+use slotledger_ledger::{AfterSequence, Date, LotCode, WaybillView};
 use utoipa::ToSchema;
 
 /// The reply to `GET /v1/stocktake`. It includes the effects of the node's pending entries.
@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 pub struct Stocktake {
     /// Today's date.
     pub date: Date,
-    /// The number of the depot's last entry, committed or pending; null before its first. Send it with each count.
-    pub after_sequence: Option<u64>,
+    /// The depot's last entry, committed or pending; null before its first. Send it with each count.
+    pub after_sequence: Option<AfterSequence>,
     /// One for each item that is not tracked by lot, and one for each lot and expiry date in stock.
     pub rows: Vec<StocktakeRow>,
     /// The open waybills to this depot. Confirm those whose goods have arrived, and then open the sheet again.

@@ -51,7 +51,7 @@
  * @property {number[]} [counted_sequences]
  * @property {number[]} [uncounted_sequences]
  * @property {DistinctFrom} [distinct_from]
- * @property {number} [after_sequence]
+ * @property {number | string} [after_sequence]
  * @property {number} [target_sequence]
  * @property {Card} [new_card]
  * @property {string} [issued_on]

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotledger_core_api::Status;
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::Ledger;
 use slotledger_replica::{REVIEW_INTERVAL_US, Replica, StaleReason, View};
 use tokio::sync::{Semaphore, watch};
 
@@ -71,6 +73,14 @@ impl Shared {
     /// Returns [`Replica::find_lag_reason`] for the core's present `status`.
     pub fn find_lag_reason(&self, view: &View, status: &Status) -> Option<StaleReason> {
         self.replica.lock().find_lag_reason(view, status, self.driver.read_clock_us()?)
+    }
+
+    /// Records that a reply shows the stock in `ledger` of `depot`, or of all depots.
+    pub fn record_stock_read(&self, ledger: &Ledger, depot: Option<NodeIndex>) {
+        if depot.is_none_or(|depot| depot == self.config.index) {
+            let view = self.view.borrow().clone();
+            self.replica.lock().record_stock_read(&view, ledger);
+        }
     }
 
     /// Keeps the replica and the view up to date with the core. Returns only on a failure.

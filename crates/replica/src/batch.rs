@@ -157,8 +157,6 @@ fn write_installation<T: Transaction>(transaction: &mut T, installation: &Instal
     }
     if installation.has_own_entries {
         transaction.set_last_sender(false)?;
-        // The gap ends every search through the history, so a lower bound suffices.
-        transaction.set_foreign_end_sequence(0)?;
     }
     resolve_as_unknown(transaction, &installation.unknown_tickets)
 }

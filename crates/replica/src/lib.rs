@@ -20,7 +20,9 @@ pub use admission::{Admitted, Attempt, Draft, Finding, RepetitionDraft, Series};
 pub use batch::{ChainStep, DownloadUpdate, WriteBatch};
 pub use batching_core::{Action, BatchingCore};
 pub use calendar::{Calendar, DateAnswer, DateRefusal, DateSource, HostClock, Review};
-pub use records::{Candidate, Gap, Position, RequestHash, RunningTime, Submission, SubmissionContext, SubmissionState};
+pub use records::{
+    AcceptedAt, Candidate, Gap, Position, RequestHash, RunningTime, Submission, SubmissionContext, SubmissionState,
+};
 pub use refusal::{AdmissionError, Refusal};
 pub use replica::{BootState, REVIEW_INTERVAL_US, Replica};
 pub use store::{Store, Transaction};

@@ -79,6 +79,11 @@ impl SubmissionQueue {
         }))
     }
 
+    /// Returns the last ticket that was given out.
+    pub fn get_last_ticket(&self, view: &View) -> Ticket {
+        self.unsynced.back().map_or(0, |submission| submission.ticket).max(view.last_ticket)
+    }
+
     /// Returns whether an entry that the node generated is pending.
     pub fn has_generated_entry<S: Store>(&mut self, view: &View, store: &S) -> Result<bool, S::Error> {
         Ok(self.find_unsynced(view, None).is_some()
@@ -96,7 +101,7 @@ impl SubmissionQueue {
         let NewSubmission { id, request_hash, source, context, entry, submitted_by, submitted_unix_ms, is_unknown } =
             new_submission;
         let state = if is_unknown { SubmissionState::Unknown } else { SubmissionState::Pending };
-        let ticket = self.unsynced.back().map_or(0, |submission| submission.ticket).max(view.last_ticket) + 1;
+        let ticket = self.get_last_ticket(view) + 1;
         let submission =
             Submission { ticket, id, request_hash, source, context, entry, submitted_by, submitted_unix_ms, state };
         submit(submission.clone())?;

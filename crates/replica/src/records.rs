@@ -42,6 +42,15 @@ impl Submission {
         let SubmissionState::Committed(position, _) = &self.state else { return None };
         Some(position.sequence)
     }
+
+    /// Returns what orders the entry against a count.
+    pub fn get_acceptance(&self) -> Acceptance {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.submitted_unix_ms.to_le_bytes()).update(self.id.as_deref().unwrap_or("").as_bytes());
+        let checksum = u32::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        let (sequence, date) = self.context.accepted_at.map(|it| (it.first_pending_sequence, it.date)).unzip();
+        Acceptance { ticket: self.ticket, checksum, first_pending_sequence: sequence.unwrap_or(0), date }
+    }
 }
 
 /// The facts with which later entries are compared: repetitions and counts. Database format versions below 6 lack them.
@@ -54,15 +63,26 @@ pub struct SubmissionContext {
     pub created_unix_ms: Option<u64>,
     /// The node's [`RunningTime`] when it stored the outcome.
     pub commit_running_time_ms: Option<u64>,
-    /// The number that a stocktake's sheet gave it while it was pending, and the date of its acceptance.
-    pub acceptance: Option<Acceptance>,
+    /// The position at its acceptance.
+    pub accepted_at: Option<AcceptedAt>,
+}
+
+/// The state of the ledger and the queue when a submission was accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AcceptedAt {
+    /// The depot's first sequence number that had not committed.
+    pub first_pending_sequence: u64,
+    /// The sequence number that the entry gets if only the clients' pending entries commit before it.
+    pub sequence: u64,
+    /// The ledger's date.
+    pub date: Date,
 }
 
 impl SubmissionContext {
     /// Returns the context of `request`, which a node at `ledger` accepts.
     pub fn new(ledger: &Ledger, request: &EntryRequest, created_unix_ms: Option<u64>) -> Self {
         let household = request.household.and_then(|card| ledger.find_household_number(card, request.issued_on));
-        Self { household, created_unix_ms, commit_running_time_ms: None, acceptance: None }
+        Self { household, created_unix_ms, commit_running_time_ms: None, accepted_at: None }
     }
 }
 

@@ -1,10 +1,9 @@
 //! A node's dealings with its clients, and the entries that it submits by itself.
 
-use std::ops::RangeInclusive;
-
 use slotledger_core_api::{PeerProblem, State, Status, SubmitError, Ticket};
 use slotledger_ledger::{Catalog, EncodedEntry, ItemHistory, RuleAnnouncer};
 
+use crate::admission::StockReads;
 use crate::calendar::{Calendar, HostClock, LedgerState, PendingEntry, Review};
 use crate::lag::LagMonitor;
 use crate::queue::{NewSubmission, SubmissionQueue};
@@ -58,8 +57,7 @@ pub struct Replica {
     pub calendar: Calendar,
     /// The answer to the question `downtime` about this boot.
     pub(crate) is_downtime_overnight: Option<bool>,
-    /// The sequence numbers that were pending when each sheet of this boot was opened, oldest sheet first.
-    pub(crate) pending_sheets: Vec<RangeInclusive<u64>>,
+    pub(crate) stock_reads: StockReads,
     announcer: RuleAnnouncer,
     lag_monitor: LagMonitor,
     logged_state: Option<State>,
@@ -75,7 +73,7 @@ impl Replica {
             item_history: ItemHistory::new(genesis_catalog.clone()),
             calendar: Calendar::default(),
             is_downtime_overnight: None,
-            pending_sheets: Vec::new(),
+            stock_reads: StockReads::default(),
             announcer: RuleAnnouncer::default(),
             lag_monitor: LagMonitor::default(),
             logged_state: None,

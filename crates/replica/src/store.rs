@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use slotledger_core_api::{Commit, OwnEntry, Ticket};
+use slotledger_core_api::{Commit, Ticket};
 use slotledger_ledger::{
     Card, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory, ItemIndex, Ledger, PastEntry,
 };
@@ -60,8 +60,6 @@ pub trait Store {
     ) -> Result<bool, Self::Error>;
     /// Returns the last value of [`Transaction::set_last_sender`].
     fn is_last_sender(&self) -> Result<bool, Self::Error>;
-    /// Returns the last value of [`Transaction::set_foreign_end_sequence`].
-    fn get_foreign_end_sequence(&self) -> Result<Option<u64>, Self::Error>;
     /// Returns the core's votes.
     fn get_voting_state(&self) -> Result<Option<Vec<u8>>, Self::Error>;
     /// Returns the downloaded part of a checkpoint.
@@ -93,8 +91,6 @@ pub trait Transaction {
     fn insert_committee_change(&mut self, change: &CommitteeChange, committee: &Committee) -> Result<(), Self::Error>;
     /// Stores [`Setup::is_last_sender`](slotledger_core_api::Setup::is_last_sender).
     fn set_last_sender(&mut self, is_last_sender: bool) -> Result<(), Self::Error>;
-    /// Stores the sequence number after the last entry that this depot sent from another disk.
-    fn set_foreign_end_sequence(&mut self, sequence: u64) -> Result<(), Self::Error>;
     /// Replaces the core's votes.
     fn set_voting_state(&mut self, bytes: &[u8]) -> Result<(), Self::Error>;
     /// Deletes the download.
@@ -102,14 +98,8 @@ pub trait Transaction {
     /// Appends to the download.
     fn extend_download(&mut self, bytes: &[u8]) -> Result<(), Self::Error>;
 
-    /// Records those of this depot's entries in `commit` that a client may retry, and that no ticket explains. Also records
-    /// where the entries from another disk end, which include its boot entries.
+    /// Records those of this depot's entries in `commit` that a client may retry, and that no ticket explains.
     fn insert_unmatched_entries(&mut self, commit: &Commit) -> Result<(), Self::Error> {
-        let is_foreign =
-            |own: &&OwnEntry| own.ticket.is_none() && !(commit.is_last_sender && own.entry.decode().is_system());
-        if let Some(own) = commit.own_entries.iter().rfind(is_foreign) {
-            self.set_foreign_end_sequence(commit.sequences[own.index] + 1)?;
-        }
         for own in commit.own_entries.iter().filter(|own| own.ticket.is_none() && !own.entry.decode().is_system()) {
             let (content, unanswered_content) = (own.entry.to_content(), own.entry.to_unanswered_content());
             self.insert_unmatched_entry(&content, commit.header.height)?;

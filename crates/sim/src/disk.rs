@@ -86,7 +86,6 @@ pub struct Disk {
     unmatched_heights: BTreeMap<EncodedEntry, u64>,
     gaps: Vec<Gap>,
     is_last_sender: bool,
-    foreign_end_sequence: Option<u64>,
 }
 
 impl Disk {
@@ -172,10 +171,6 @@ impl Store for Disk {
         Ok(false)
     }
 
-    fn get_foreign_end_sequence(&self) -> Result<Option<u64>, Infallible> {
-        Ok(self.foreign_end_sequence)
-    }
-
     fn is_last_sender(&self) -> Result<bool, Infallible> {
         Ok(self.is_last_sender)
     }
@@ -226,11 +221,6 @@ impl Transaction for Disk {
 
     fn insert_committee_change(&mut self, change: &CommitteeChange, _: &Committee) -> Result<(), String> {
         self.chain.lock().committee_changes.push(change.clone());
-        Ok(())
-    }
-
-    fn set_foreign_end_sequence(&mut self, sequence: u64) -> Result<(), String> {
-        self.foreign_end_sequence = Some(sequence);
         Ok(())
     }
 

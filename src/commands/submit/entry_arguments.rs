@@ -3,7 +3,8 @@
 use anyhow::Context;
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use slotledger_ledger::{
-    Card, Date, EntryKind, EntryRequest, Fragment, LineRequest, LotCode, OccurredOn, Quantity, ReasonCode,
+    AfterSequence, Card, Date, EntryKind, EntryRequest, Fragment, LineRequest, LotCode, OccurredOn, Quantity,
+    ReasonCode,
 };
 use strum::VariantArray;
 
@@ -58,8 +59,8 @@ pub struct EntryArguments {
     #[arg(long, value_name = "TEXT")]
     supplier: Option<String>,
     /// The cut-off of a count: after_sequence, as `stocktake open` printed it when the count began
-    #[arg(long, value_name = "NUMBER")]
-    after_sequence: Option<u64>,
+    #[arg(long, value_name = "ENTRY")]
+    after_sequence: Option<AfterSequence>,
     /// The date on which a count was taken
     #[arg(long, value_name = "YYYY-MM-DD")]
     counted_on: Option<Date>,

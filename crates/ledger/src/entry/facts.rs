@@ -27,8 +27,10 @@ pub(crate) struct Facts {
     /// When the goods moved, or were counted.
     pub occurred_on: Option<OccurredOn>,
     pub answers: Answers,
-    /// No count of the receiver below this sequence number includes the goods that their sender takes back.
+    /// The receiver's counts below this sequence number lack the goods that their sender takes back.
     pub receiver_end_sequence: Option<u64>,
+    /// For each parcel that such a count may include, whether it does after all. Only a departed receiver permits `true`.
+    pub counted_loads: Vec<bool>,
     pub supplier: Option<String>,
     pub reference: Option<String>,
     pub count: Option<CountFacts>,
@@ -132,7 +134,10 @@ impl Facts {
         writer.write_flag(!has_only_time);
         if !has_only_time {
             write_answers(&mut writer, &self.answers);
-            writer.write_option(self.receiver_end_sequence, |writer, it| writer.write_golomb(SEQUENCE_ORDER, it));
+            writer.write_option(self.receiver_end_sequence, |writer, sequence| {
+                writer.write_golomb(SEQUENCE_ORDER, sequence);
+                write_flags(writer, &self.counted_loads);
+            });
             writer.write_option(self.supplier.as_deref(), FieldWriter::write_text);
             writer.write_option(self.reference.as_deref(), FieldWriter::write_text);
             writer.write_option(self.count.as_ref(), write_count_facts);
@@ -157,6 +162,9 @@ impl Facts {
         if reader.read_flag()? {
             facts.answers = read_answers(&mut reader)?;
             facts.receiver_end_sequence = reader.read_option(|it| it.read_golomb(SEQUENCE_ORDER, "sequence"))?;
+            if facts.receiver_end_sequence.is_some() {
+                facts.counted_loads = read_flags(&mut reader)?;
+            }
             facts.supplier = reader.read_option(|reader| reader.read_text("supplier"))?;
             facts.reference = reader.read_option(|reader| reader.read_text("reference"))?;
             facts.count = reader.read_option(read_count_facts)?;
@@ -189,8 +197,7 @@ fn write_answers(writer: &mut FieldWriter, answers: &Answers) {
         }
         Answers::Each(answers) => {
             writer.write_fixed(SELECTOR_BITS, 2);
-            writer.write_golomb(OFFSET_ORDER, answers.len() as u64);
-            answers.iter().for_each(|&is_counted| writer.write_flag(is_counted));
+            write_flags(writer, answers);
         }
         Answers::IgnoreCounts => writer.write_fixed(SELECTOR_BITS, 3),
     }
@@ -200,12 +207,19 @@ fn read_answers(reader: &mut FieldReader) -> Result<Answers, DecodeError> {
     Ok(match reader.read_fixed(SELECTOR_BITS)? {
         0 => Answers::None,
         1 => Answers::All(reader.read_flag()?),
-        2 => {
-            let answer_count: u16 = reader.read_golomb(OFFSET_ORDER, "answers")?;
-            Answers::Each((0..answer_count).map(|_| reader.read_flag()).collect::<Result<_, _>>()?)
-        }
+        2 => Answers::Each(read_flags(reader)?),
         _ => Answers::IgnoreCounts,
     })
+}
+
+fn write_flags(writer: &mut FieldWriter, flags: &[bool]) {
+    writer.write_golomb(OFFSET_ORDER, flags.len() as u64);
+    flags.iter().for_each(|&flag| writer.write_flag(flag));
+}
+
+fn read_flags(reader: &mut FieldReader) -> Result<Vec<bool>, DecodeError> {
+    let flag_count: u16 = reader.read_golomb(OFFSET_ORDER, "answers")?;
+    (0..flag_count).map(|_| reader.read_flag()).collect()
 }
 
 fn write_count_facts(writer: &mut FieldWriter, facts: &CountFacts) {

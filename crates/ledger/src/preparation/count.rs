@@ -69,7 +69,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             }
         }
         if let Some(window) = &window {
-            let awaited_issues = self.list_awaited_issues(line, window.end_sequence)?;
+            let awaited_issues = self.list_awaited_issues(line, window)?;
             for entry in awaited_issues.iter().chain(&window.entries).chain(&self.queued_entries) {
                 self.order_entry(line, entry, window, has_unbooked_documents, &mut ordering)?;
             }
@@ -121,8 +121,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let depends_on_preceding = window.is_none() || ordering.has_preceding_pending_entry;
         let (next_sequence, first_pending_sequence) =
             (self.ledger.get_next_sequence(self.depot), self.committed_ledger.get_next_sequence(self.depot));
-        let is_system = |entry: &&PastEntry| entry.entry.as_ref().is_some_and(|entry| entry.decode().is_system());
-        let system_entries = Vec::from_iter(self.queued_entries.iter().filter(is_system));
+        let system_entries = Vec::from_iter(self.queued_entries.iter().filter(|entry| entry.is_system()));
         let convert_bound = |bound: u64| bound - system_entries.iter().filter(|it| it.sequence < bound).count() as u64;
         let bounds = window.map_or([next_sequence; 2], |window| [window.end_sequence, window.uncertain_end_sequence]);
         let [end_sequence, uncertain_end_sequence] = bounds.map(convert_bound);
@@ -225,12 +224,10 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let is_live_issue = timing.occurred_on == OccurredOn::Now
             && entry.entry.as_ref().is_some_and(|it| matches!(it.decode(), Entry::Issue { .. }));
         let is_booked_before = entry.sequence < window.end_sequence;
-        // A sheet includes the pending entries, so it precedes those that were accepted under a greater number.
-        let is_after_sheet = (self.request.after_sequence.zip(entry.acceptance))
-            .is_some_and(|(sequence, _)| entry.get_acceptance().sequence > sequence);
-        // Any other pending entry may have been submitted before the count, and its issue handed over after that.
-        let is_uncertain =
-            entry.sequence < window.uncertain_end_sequence || is_pending && !is_live_issue && !is_after_sheet;
+        // Without a sheet, a pending entry may have been submitted before the count.
+        let is_uncertain = entry.sequence < window.uncertain_end_sequence
+            || window.may_have_been_pending(entry)
+            || is_pending && !is_live_issue && self.request.after_sequence.is_none();
         let target_order = timing.target_sequence.map(|sequence| match ordering.entries.get(&sequence) {
             Some(&order) => order,
             None => Some(true),

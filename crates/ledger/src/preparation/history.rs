@@ -1,8 +1,10 @@
 //! A depot's past entries, which only its node stores.
 
-use std::{convert::Infallible, ops::ControlFlow};
+use std::{
+    convert::Infallible,
+    ops::{ControlFlow, RangeInclusive},
+};
 
-use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{Preparation, PrepareError};
@@ -18,7 +20,7 @@ pub struct PastEntry {
     pub sequence: u64,
     /// The ledger's date after its block.
     pub date: Date,
-    /// What its node knew when it accepted the entry, if it has recorded that.
+    /// What its node knew when it accepted the entry, unless it has lost the submission.
     pub acceptance: Option<Acceptance>,
     /// The entry, if the node still has it.
     pub entry: Option<EncodedEntry>,
@@ -28,14 +30,18 @@ pub struct PastEntry {
     pub has_effects: bool,
 }
 
-/// The position of an entry when its node accepted it. While it is pending, the date may change, and entries that the node
-/// generates may overtake it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What identifies an entry at its node, and the ledger when that accepted it. While it is pending, the date may change, and
+/// entries that the node generates may overtake it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Acceptance {
-    /// The sequence number that it would have had behind the node's queue.
-    pub sequence: u64,
-    /// The ledger's date.
-    pub date: Date,
+    /// Its number in the order of acceptance.
+    pub ticket: u64,
+    /// Distinguishes it from an equal entry that takes its position after the disk is restored.
+    pub checksum: u32,
+    /// The first sequence number that had not committed, or 0 if that is not recorded.
+    pub first_pending_sequence: u64,
+    /// The ledger's date, if that is recorded.
+    pub date: Option<Date>,
 }
 
 /// The committed entries of one depot.
@@ -56,15 +62,10 @@ pub trait DepotHistory {
         None
     }
 
-    /// Returns the first sequence number that was not committed when the sheet with `after_sequence` was opened, if known.
-    fn get_first_pending_sequence(&self, _after_sequence: u64) -> Option<u64> {
+    /// Returns the last ticket that the node had given out when it last showed the depot's stock with a number of
+    /// committed entries in `end_sequences`. Returns `None` if it has no record of such a read.
+    fn find_last_read_ticket(&self, _end_sequences: RangeInclusive<u64>) -> Option<u64> {
         None
-    }
-
-    /// Returns the sequence number after the last entry that the depot sent from another disk, if it has sent any, or
-    /// 0 if that entry is in a gap. The entries that were pending on that disk are lost, and their numbers are used again.
-    fn get_foreign_end_sequence(&self) -> Result<Option<u64>, Self::Error> {
-        Ok(None)
     }
 }
 
@@ -111,11 +112,20 @@ impl PastEntry {
         entries.map(create_entry).collect()
     }
 
-    /// Returns the earliest sequence number and date that the entry has had.
-    pub(super) fn get_acceptance(&self) -> Acceptance {
-        let Acceptance { sequence, date } =
-            self.acceptance.unwrap_or(Acceptance { sequence: self.sequence, date: self.date });
-        Acceptance { sequence: sequence.min(self.sequence), date: date.min(self.date) }
+    /// Returns the earliest date that the entry has had.
+    pub(super) fn get_acceptance_date(&self) -> Date {
+        self.acceptance.and_then(|acceptance| acceptance.date).map_or(self.date, |date| date.min(self.date))
+    }
+
+    /// Omits what a return has taken from the stock of a departed receiver.
+    pub(super) fn without_receiver_movements(mut self, depot: NodeIndex) -> Self {
+        self.movements.retain(|movement| movement.depot == depot || movement.kind != MovementKind::CountAdjustment);
+        self
+    }
+
+    /// Returns whether its node generated the entry.
+    pub(super) fn is_system(&self) -> bool {
+        self.entry.as_ref().is_some_and(|entry| entry.decode().is_system())
     }
 
     /// Iterates over the movements that changed the stock of `line`'s item and lot.
@@ -165,7 +175,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             if visited_count > MAX_VISITED_ENTRIES {
                 ControlFlow::Break(())
             } else {
-                visit(PastEntry { date, ..entry })
+                visit(PastEntry { date, ..entry }.without_receiver_movements(self.depot))
             }
         });
         Ok(match is_complete.map_err(PrepareError::History)? {

@@ -7,6 +7,8 @@ mod cut_off;
 mod earlier_counts;
 mod history;
 mod movement;
+mod receiver;
+mod sheet;
 mod statements;
 mod wording;
 
@@ -14,7 +16,6 @@ use std::collections::BTreeMap;
 
 use slotledger_crypto::NodeIndex;
 
-pub use self::cut_off::PREVIOUS_DISK_ID;
 pub use self::history::{Acceptance, DepotHistory, PastEntry};
 use crate::{
     EncodeError, EncodedEntry, Entry, EntryRequest, Ledger, Movement, MovementKind, OccurredOn, Question, Rejection,
@@ -87,13 +88,16 @@ impl Ledger {
             false => next_ledger.clone(),
         };
         let queued_entries = (self.get_next_sequence(depot)..).zip(queued_entries).zip(movements);
-        let queued_entries = Vec::from_iter(queued_entries.map(|((sequence, entry), movements)| PastEntry {
-            sequence,
-            date: self.date(),
-            acceptance: history.get_queued_acceptance((sequence - self.get_next_sequence(depot)) as usize),
-            has_effects: true,
-            entry: Some(entry.clone()),
-            movements,
+        let queued_entries = Vec::from_iter(queued_entries.map(|((sequence, entry), movements)| {
+            PastEntry {
+                sequence,
+                date: self.date(),
+                acceptance: history.get_queued_acceptance((sequence - self.get_next_sequence(depot)) as usize),
+                has_effects: true,
+                entry: Some(entry.clone()),
+                movements,
+            }
+            .without_receiver_movements(depot)
         }));
         let preparation =
             Preparation { depot, request, entry, committed_ledger: self, ledger, queued_entries, history };
@@ -133,7 +137,10 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let actual = next_ledger.create_executor().preview_entry(self.depot, &entry);
         let is_equivalent =
             expected.outcome.is_applied() && sum_changes(&actual.movements) == sum_changes(&expected.movements);
-        if actual.outcome.is_applied() && !is_equivalent || facts.answers.has_counted_goods() {
+        if actual.outcome.is_applied() && !is_equivalent
+            || facts.answers.has_counted_goods()
+            || !facts.counted_loads.is_empty()
+        {
             return Err(RequestError::NewerRulesRequired(self.request.kind, FACTS_RULE_VERSION).into());
         }
         Ok(entry)

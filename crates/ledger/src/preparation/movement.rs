@@ -37,7 +37,12 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             return Ok(facts);
         }
         let (answers, doubts) = self.collect_answers(document)?;
-        facts.receiver_end_sequence = self.check_receiver(document, self.has_open_goods(document))?;
+        if let Some(counted_loads) = self.collect_receiver_answers(document)? {
+            facts.receiver_end_sequence = document.undecided_loads.iter().map(|load| load.count.sequence + 1).max();
+            facts.counted_loads = if counted_loads.contains(&true) { counted_loads } else { Vec::new() };
+        } else {
+            facts.receiver_end_sequence = None;
+        }
         if !doubts.is_empty() {
             let mut question = self.request.create_question(self.get_wording(document), &doubts);
             if question.code == "counted_goods" && doubts.iter().all(|doubt| doubt.id < FIRST_OTHER_ID) {
@@ -53,10 +58,6 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             _ => Answers::Each(answers),
         };
         Ok(facts)
-    }
-
-    fn has_open_goods(&self, document: &Document) -> bool {
-        document.undecided_goods.iter().any(|undecided| undecided.order != Order::Presumed)
     }
 
     fn collect_answers(&self, document: &Document) -> Result<CollectedAnswers, PrepareError<H::Error>> {
@@ -75,11 +76,12 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         // An answer to a question says nothing about the goods that the question did not name.
         let has_open_order = orders.contains(&Order::Open);
         let (request, mut doubts) = (self.request, Vec::new());
+        let last_sequence = request.after_sequence.map(|it| self.find_last_sequence(it)).transpose()?.flatten();
         let answers =
             document.undecided_goods.iter().zip(orders).zip(FIRST_OTHER_ID..).map(|((it, order), other_id)| {
                 let id = if it.count.origin == CountOrigin::Count { it.count.sequence } else { other_id };
                 let follows_count = it.count.origin != CountOrigin::EarlierRules { is_logged: false }
-                    && request.after_sequence >= Some(it.count.sequence);
+                    && last_sequence >= Some(it.count.sequence);
                 let answer = match order {
                     Order::Decided { is_counted } => Some(is_counted),
                     Order::Presumed => {
@@ -98,41 +100,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         Ok((answers.collect(), doubts))
     }
 
-    /// Returns the bound for the receiver's counts that the request states to lack the goods that their sender takes back.
-    /// If `has_own_doubt`, `is_counted: true` is about the sender's own count.
-    fn check_receiver(&self, document: &Document, has_own_doubt: bool) -> Result<Option<u64>, PrepareError<H::Error>> {
-        let (request, loads) = (self.request, &document.undecided_loads);
-        let (Some(first_load), Some(waybill)) = (loads.first(), document.timing.target_sequence) else {
-            return Ok(None);
-        };
-        let shipment = self.ledger.create_executor().get_shipment(self.depot, waybill);
-        let receiver = shipment.expect("a load is on a waybill").receiver;
-        let answer = request.is_counted.filter(|&is_counted| !is_counted || !has_own_doubt);
-        match request.is_counted_by_receiver.or(answer).or(request.ignore_later_counts.then_some(false)) {
-            Some(false) => Ok(loads.iter().map(|load| load.count.sequence + 1).max()),
-            Some(true) => Err(Rejection::LoadCounted { receiver, sequence: first_load.count.sequence }.into()),
-            None => {
-                let name = self.ledger.catalog().get_depot_name(receiver);
-                let descriptions = Vec::from_iter(loads.iter().map(|it| self.describe_undecided_goods(it)));
-                let text = format!(
-                    "The load of waybill {waybill} may have been at {name} when that depot counted: {}. Did that count \
-                     include the load?",
-                    descriptions.join("; ")
-                );
-                let labels =
-                    [format!("Yes; {name} must book the return"), format!("No, {name} did not count the load")];
-                let answers = labels.into_iter().zip([true, false]).map(|(label, is_counted)| match has_own_doubt {
-                    true => Answer::new(label, json!({"is_counted_by_receiver": is_counted})),
-                    false => {
-                        Answer::new(label, json!({"is_counted_by_receiver": is_counted, "is_counted": is_counted}))
-                    }
-                });
-                Err(Question::new("counted_by_receiver", text, answers).into())
-            }
-        }
-    }
-
-    fn describe_undecided_goods(&self, undecided: &UndecidedGoods) -> String {
+    pub(super) fn describe_undecided_goods(&self, undecided: &UndecidedGoods) -> String {
         let UndecidedGoods { goods: (item, lot), quantity, count, .. } = undecided;
         let goods = describe_goods(self.ledger.catalog(), *item, lot.as_ref(), quantity.unsigned_abs());
         format!("{goods} ({})", describe_count(count))

@@ -30,6 +30,7 @@ impl EntryRequest {
             answers: if occurred_on == OccurredOn::Now && !is_return { Answers::None } else { answers },
             receiver_end_sequence: (!self.ignore_later_counts && self.is_counted_by_receiver == Some(false))
                 .then_some(u64::MAX),
+            counted_loads: Vec::new(),
             supplier: trim_text(&self.supplier),
             reference: trim_text(&self.reference).filter(|_| self.kind == EntryKind::Receive),
             count: self

@@ -1,5 +1,6 @@
 //! The JSON form of an entry, shared by the HTTP API, CSV import and the simulator.
 
+mod after_sequence;
 mod answers;
 mod display;
 mod facts;
@@ -11,6 +12,7 @@ mod resolve;
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
+pub use self::after_sequence::{AfterSequence, AfterSequenceError};
 pub(crate) use self::quantity::matches_unit;
 pub use self::{
     item_history::{ItemHistory, RepeatMatch},
@@ -157,7 +159,7 @@ pub struct EntryRequest {
     pub ignore_later_counts: bool,
     /// The depot's last entry before the count was taken, or before the goods moved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub after_sequence: Option<u64>,
+    pub after_sequence: Option<AfterSequence>,
     /// When the goods moved. Without it, an issue or a basket is `now`, and any other entry `unknown`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, pattern = r"^(now|unknown|\d{4}-\d{2}-\d{2})$")]

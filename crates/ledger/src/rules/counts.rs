@@ -100,6 +100,7 @@ impl Executor<'_> {
                     });
                 }
                 ExternalChangeKind::NoEffect => {}
+                ExternalChangeKind::RemovedLoad => sum = None,
                 ExternalChangeKind::Arrival | ExternalChangeKind::CancelledLoad { .. }
                     if facts.has_unbooked_documents =>
                 {

@@ -102,12 +102,19 @@ impl Executor<'_> {
     }
 
     /// Records at `receiver` that the depot takes `cargos` back, and which of them a count there may include.
-    pub(super) fn cancel_loads(&mut self, receiver: NodeIndex, cargos: &[Cargo]) {
+    pub(super) fn cancel_loads(&mut self, receiver: NodeIndex, cargos: &[Cargo]) -> Result<(), Rejection> {
         for cargo in cargos {
             for parcel in &cargo.parcels {
                 if let Some((count, order @ (Order::Open | Order::Possible))) =
                     self.find_load_order((self.depot, receiver), cargo, parcel)
                 {
+                    if self.document.facts.counted_loads.get(self.document.undecided_loads.len()) == Some(&true) {
+                        // A member books the return itself, so that no other depot's statement changes its stock.
+                        if self.committee.members().contains(receiver) {
+                            return Err(Rejection::AnswerRequired(self.get_item(cargo.item)?.code.clone()));
+                        }
+                        self.remove_departed_load(receiver, cargo, parcel)?;
+                    }
                     let (goods, quantity) = ((cargo.item, parcel.lot_code().cloned()), parcel.quantity as i64);
                     self.document.undecided_loads.push(UndecidedGoods { goods, quantity, count, order });
                 }
@@ -117,6 +124,22 @@ impl Executor<'_> {
                 self.record_external_change(receiver, cargo.item, change);
             }
         }
+        Ok(())
+    }
+
+    /// Takes `parcel` of `cargo` from the stock of the departed `receiver`, as far as that still holds it.
+    fn remove_departed_load(&mut self, receiver: NodeIndex, cargo: &Cargo, parcel: &Parcel) -> Result<(), Rejection> {
+        let (&Cargo { waybill, item, .. }, sender) = (cargo, std::mem::replace(&mut self.depot, receiver));
+        let quantity = parcel.quantity.min(self.get_stock(item).get_lot_quantity(parcel.lot_code()));
+        let parcels = vec![Parcel { quantity, ..parcel.clone() }];
+        self.make_count_irreversible(item, parcel.lot_code());
+        let result = self.remove_parcels(item, &parcels, create_cause(MovementKind::CountAdjustment, sender, false));
+        self.depot = sender;
+        let end_sequence = self.get_stored_end_sequence(receiver);
+        let change = self.create_external_change(ExternalChangeKind::RemovedLoad, sender, &parcels[0], end_sequence);
+        self.record_external_change(receiver, item, change);
+        self.document.effects.removed_loads.push(Cargo { waybill, item, parcels });
+        result
     }
 
     /// Records that the depot's `cargos` are in transit to `receiver` again.

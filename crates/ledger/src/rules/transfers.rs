@@ -10,7 +10,7 @@ use crate::{
     MovementKind::{self, TransferIn, TransferOut, TransitLoss},
     ReasonCode, Rejection,
     state::{
-        Cargo, Destination, PrecedingCount, Settlement, Shipment, UndoRecord, WaybillFacts, WaybillRoute,
+        Cargo, CountEffects, Destination, PrecedingCount, Settlement, Shipment, UndoRecord, WaybillFacts, WaybillRoute,
         sum_quantities,
     },
 };
@@ -116,7 +116,7 @@ impl Executor<'_> {
         } else {
             match self.has_frozen_rules() {
                 true => self.cancel_arrivals(&shipment, &delivered, None)?,
-                false => self.cancel_loads(receiver, &delivered),
+                false => self.cancel_loads(receiver, &delivered)?,
             }
             self.restore_sent_stock(receiver, &delivered)?;
             Destination::SenderStock
@@ -149,7 +149,7 @@ impl Executor<'_> {
             let preceding_count = self.transaction.get((self.depot, number));
             self.cancel_arrivals(&shipment, &cargos, preceding_count.map(|PrecedingCount(sequence)| sequence))?;
         } else {
-            self.cancel_loads(shipment.receiver, &cargos);
+            self.cancel_loads(shipment.receiver, &cargos)?;
         }
         self.restore_sent_stock(shipment.receiver, &cargos)
     }
@@ -171,6 +171,11 @@ impl Executor<'_> {
             *parcels = self.apply_expiry_changes(first_sequence, *item, parcels)?;
         }
         let Settlement { destination, sender, receiver, ref delivered, ref lost } = settlement;
+        let effects: CountEffects = self.transaction.get((self.depot, sequence)).unwrap_or_default();
+        if destination == Destination::SenderStock && !effects.removed_loads.is_empty() {
+            // The receiver may have resumed or lost its stock since.
+            return Err(Rejection::NotReversible(sequence));
+        }
         if destination == Destination::ReturnWaybill {
             let shipment =
                 self.get_open_shipment(self.depot, sequence, None).map_err(|_| Rejection::NotReversible(sequence))?;

@@ -109,6 +109,8 @@ pub(crate) enum ExternalChangeKind {
     CancelledLoad { waybill: u64 },
     /// The last count already included the arrival, or the sender has reversed its return.
     NoEffect,
+    /// The sender of a counted load took it from the stock, while the depot was no member.
+    RemovedLoad,
 }
 
 /// Supplements the [`super::UndoRecord`] with this depot and sequence number.
@@ -116,7 +118,7 @@ pub(crate) enum ExternalChangeKind {
 pub(crate) struct CountEffects {
     /// The goods for which the entry was reclassified.
     pub counted_goods: Vec<Goods>,
-    /// What the receiver's return took from the stock, because a count had included it.
+    /// What a return took from the receiver's stock, because a count had included it.
     pub removed_loads: Vec<Cargo>,
     /// For a count, its lot and the count that it replaced.
     pub replaced_count: Option<(Option<LotCode>, Option<LastCount>)>,

@@ -1,7 +1,7 @@
 //! A count that is submitted after other entries. Each depot starts with 100,000 kg of rice on 1 March.
 
 use serde_json::{Value, json};
-use slotledger_ledger::Entry;
+use slotledger_ledger::{AfterSequence, Entry};
 
 use crate::{
     fixture::{create_issue, create_reverse, create_transfer},
@@ -24,14 +24,14 @@ fn create_started_valley() -> Valley {
 }
 
 /// Returns the cut-off of depot 0's present state, as a sheet gives it and as the ledger's figure.
-fn list_cut_offs(valley: &Valley) -> [Value; 2] {
-    [valley.open_sheet(0), json!({"book_quantity": valley.get_rice(0)})]
+fn list_cut_offs(valley: &mut Valley) -> [Value; 2] {
+    [valley.open_sheet(0), json!({"book_quantity": valley.read_stock(0)})]
 }
 
 #[test]
 fn movements_after_the_cut_off_are_kept() {
     let mut valley = create_started_valley();
-    let cut_offs = list_cut_offs(&valley);
+    let cut_offs = list_cut_offs(&mut valley);
     valley.apply_request(0, create_movement(-150));
     valley.apply_request(0, create_live_movement(30));
     valley.fixture.advance_days(400);
@@ -47,9 +47,10 @@ fn movements_after_the_cut_off_are_kept() {
 fn later_count_with_the_same_cut_off_holds() {
     for (first_quantity, second_quantity) in [(99_990, 99_990), (9_999, 99_990), (100_060, 99_000), (99_990, 100_000)] {
         for (cut_off, is_pending) in
-            list_cut_offs(&create_started_valley()).into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
+            list_cut_offs(&mut create_started_valley()).into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
         {
             let mut valley = create_started_valley();
+            valley.read_stock(0);
             valley.queue_request(0, merge_fields(create_count(first_quantity), cut_off.clone()));
             (0..100).for_each(|card| valley.queue_request(0, create_issue(card, 7)));
             if !is_pending {
@@ -67,9 +68,9 @@ fn later_count_with_the_same_cut_off_holds() {
 fn count_that_a_newer_one_has_superseded_is_refused_at_any_age() {
     for age_days in [0, 8, 36, 400] {
         let mut valley = create_started_valley();
-        let [early_sheet, early_figure] = list_cut_offs(&valley);
+        let [early_sheet, early_figure] = list_cut_offs(&mut valley);
         valley.apply_request(0, create_movement(-50));
-        let late_cut_offs = list_cut_offs(&valley);
+        let late_cut_offs = list_cut_offs(&mut valley);
         let mut other_order = valley.clone();
         valley.apply_request(0, create_book_count(99_940, 99_950));
         valley.fixture.advance_days(age_days);
@@ -107,7 +108,10 @@ fn figure_that_the_ledger_has_shown_twice_asks_at_any_age() {
 #[test]
 fn figure_that_the_ledger_has_never_shown_asks() {
     let mut valley = create_started_valley();
-    (0..100).for_each(|_| _ = valley.apply_request(0, create_movement(-7)));
+    for _ in 0..100 {
+        valley.read_stock(0);
+        valley.apply_request(0, create_movement(-7));
+    }
     assert_eq!(valley.compute_stock(0, create_book_count(99_920, 99_930)), 99_290);
     for book_quantity in [99_931, 100] {
         assert_eq!(
@@ -170,7 +174,7 @@ fn late_document_between_a_cut_off_and_its_count_is_ordered_like_a_later_one() {
         {
             let mut valley = create_started_valley();
             valley.apply_request(1, create_transfer(500, 0));
-            let cut_offs = list_cut_offs(&valley);
+            let cut_offs = list_cut_offs(&mut valley);
             valley.queue_request(0, request);
             if !is_pending {
                 valley.commit_queue(0);
@@ -216,7 +220,7 @@ fn reversal_after_a_count_asks_for_exactly_the_entries_that_it_has_seen() {
 #[test]
 fn receipt_that_is_pending_during_a_count_is_not_added_again() {
     let mut valley = create_started_valley();
-    let committed_cut_offs = list_cut_offs(&valley);
+    let committed_cut_offs = list_cut_offs(&mut valley);
     valley.queue_request(0, create_live_movement(650));
     for cut_off in committed_cut_offs {
         let count = merge_fields(create_count(100_650), cut_off);
@@ -232,7 +236,7 @@ fn receipt_that_is_pending_during_a_count_is_not_added_again() {
     let count = merge_fields(create_count(100_650), valley.open_sheet(0));
     assert_eq!(valley.compute_stock(0, count.clone()), 100_650);
     // The node restarts, and its boot entry takes the receipt's number.
-    valley.fixture.commit_entries([(0, Entry::Boot { boot_id: 2 })]);
+    valley.restart_node(0);
     valley.commit_queue(0);
     assert_eq!(valley.compute_stock(0, count), 100_650);
 }
@@ -244,7 +248,7 @@ fn count_covers_its_pending_entries_although_a_restart_changes_their_numbers() {
     let count = merge_fields(create_count(100_000), valley.open_sheet(0));
     valley.queue_request(0, create_issue(1, 5));
     valley.queue_request(0, count);
-    valley.fixture.commit_entries([(0, Entry::Boot { boot_id: 2 })]);
+    valley.restart_node(0);
     let sequences = valley.commit_queue(0).sequences;
     assert_eq!(valley.list_answered_stocks(0, &create_reverse(sequences[0]), "counted_reversal"), [99_995, 99_345]);
     assert_eq!(valley.compute_stock(0, create_reverse(sequences[1])), 100_000);
@@ -307,16 +311,65 @@ fn search_finds_a_recent_figure_behind_any_number_of_entries() {
         (0..count_total).for_each(|_| valley.queue_entry(0, write_off.clone()));
         valley.commit_queue(0);
     }
-    assert_eq!(valley.compute_stock(0, create_book_count(40_000, 40_005)), 39_975);
+    // The node never showed the figure, since one block has all of the last write-offs.
+    assert_eq!(valley.list_answered_stocks(0, &create_book_count(40_000, 40_005), "counted_entries"), [40_000, 39_975]);
 }
 
 #[test]
-#[should_panic(expected = "known bug: a book quantity hides a pending entry")]
 fn book_quantity_asks_about_an_entry_that_was_pending_when_it_was_read() {
-    let mut valley = Valley::new();
-    valley.queue_request(0, merge_fields(create_movement(340), json!({"occurred_on": "now"})));
-    let count = merge_fields(create_count(100_333), json!({"book_quantity": valley.get_rice(0)}));
+    let count = create_book_count(100_333, 100_000);
+    // The figure is read at this node, at this node before a restart, or at another node.
+    for (is_read_here, is_restarted) in [(true, false), (true, true), (false, false)] {
+        let mut valley = create_started_valley();
+        valley.queue_request(0, create_live_movement(340));
+        valley.queue_request(0, create_issue(1, 5));
+        if is_read_here {
+            valley.read_stock(0);
+        }
+        if is_restarted {
+            valley.restart_node(0);
+        }
+        valley.commit_queue(0);
+        valley.apply_request(0, create_live_movement(-20));
+        assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [100_313, 100_648]);
+    }
+}
+
+#[test]
+fn sheet_asks_about_the_entries_that_take_the_numbers_of_its_lost_ones() {
+    let mut valley = create_started_valley();
+    (0..3).for_each(|_| valley.queue_request(0, create_live_movement(7)));
+    let count = merge_fields(create_count(900), valley.open_sheet(0));
+    valley.lose_queue(0);
+    assert_eq!(valley.compute_stock(0, count.clone()), 900);
+    for receipt_count in 1..5 {
+        valley.queue_request(0, create_live_movement(7));
+        for _ in ["pending", "committed"] {
+            assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [900, 900 + 7 * receipt_count]);
+            if valley.count_queued_entries(0) > 0 {
+                valley.commit_queue(0);
+            }
+        }
+    }
+}
+
+#[test]
+fn only_the_sheet_that_was_opened_before_the_verdict_of_an_issue_asks() {
+    let mut valley = create_started_valley();
+    valley.queue_request(0, create_issue(1, 5));
+    let early_count = merge_fields(create_count(900), valley.open_sheet(0));
+    valley.restart_node(0);
     valley.commit_queue(0);
-    let stock = valley.prepare_entry(0, &count).is_ok().then(|| valley.compute_stock(0, count));
-    assert!(stock.is_none_or(|stock| stock == 100_333), "known bug: a book quantity hides a pending entry: {stock:?}");
+    assert_eq!(valley.compute_stock(0, merge_fields(create_count(900), valley.open_sheet(0))), 900);
+    assert_eq!(valley.list_answered_stocks(0, &early_count, "counted_entries"), [900, 895]);
+}
+
+#[test]
+fn after_sequence_is_read_as_people_type_it() {
+    let position = AfterSequence::new(812, [1, 2, 0xAB7F_2A1C]).unwrap();
+    assert_eq!(json!([position, AfterSequence::new(812, [])]), json!(["814-P3-7F2A1C", 811]));
+    assert_eq!([" 814-p3-7f2a1c ", "811"].map(|text| text.parse()), [Ok(position), Ok(811.into())]);
+    for text in ["", "-1", "814-P3", "814-P0-7F2A1C", "1-P3-7F2A1C", "814-P3-7F2A1", "814-3-7F2A1C"] {
+        assert!(text.parse::<AfterSequence>().is_err(), "{text}");
+    }
 }

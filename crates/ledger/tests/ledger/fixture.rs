@@ -187,7 +187,8 @@ impl Fixture {
 
     /// Returns the reason if the operation is rejected.
     pub fn submit_proposal(&mut self, signed_proposal: &SignedProposal) -> Result<(), String> {
-        self.submit_message(0, &signed_proposal.to_requests().unwrap())
+        let depot = self.ledger.committee().members().iter().next().unwrap();
+        self.submit_message(depot, &signed_proposal.to_requests().unwrap())
     }
 
     pub fn create_bundle(&self, operations: Value) -> Bundle {

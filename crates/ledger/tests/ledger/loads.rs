@@ -203,14 +203,52 @@ fn tries_with_and_without_an_answer_have_one_content() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a load that a departed receiver has counted cannot be returned")]
 fn sender_takes_back_a_load_that_a_departed_receiver_has_counted() {
+    for request in list_senders_requests() {
+        let mut valley = create_valley();
+        valley.apply_request(0, create_open_count(100_500));
+        valley.fixture.suspend_depots(&[0]).unwrap();
+        let senders_count = merge_fields(create_count(99_490), valley.open_sheet(1));
+        let request = valley.add_answer(1, request, "counted_by_receiver", 0);
+        let sequence = valley.apply_request(1, request);
+        assert_eq!([0, 1].map(|depot| valley.get_rice(depot)), [100_000; 2]);
+        // The receiver's adjustment is no part of the sender's history.
+        assert_eq!(valley.list_answered_stocks(1, &senders_count, "counted_entries"), [99_490, 99_990]);
+        valley.queue_request(1, create_reverse(sequence));
+        assert_eq!(valley.commit_last_entry(1), "not_reversible");
+        valley.move_stock(0, 2, Value::Null).unwrap();
+        assert_eq!(valley.get_rice(2), 200_000);
+    }
+}
+
+#[test]
+fn departed_receiver_loses_only_the_lines_that_it_has_counted() {
+    let mut valley = Valley::new();
+    let beans = valley.fixture.get_stock(0, "beans");
+    let lines = json!([{"item": "rice", "quantity": 500}, {"item": "beans", "quantity": 30}]);
+    valley.apply_request(1, json!({"kind": "transfer", "counterparty": 0, "lines": lines}));
+    valley.apply_request(0, create_count(100_000));
+    valley.apply_request(0, merge_fields(create_open_count(beans + 30), json!({"item": "beans"})));
+    valley.fixture.suspend_depots(&[0]).unwrap();
+    let request = valley.add_answer(1, create_reverse(0), "counted_by_receiver", 3);
+    valley.apply_request(1, valley.add_answer(1, request, "counted_by_receiver", 0));
+    for depot in [0, 1] {
+        assert_eq!(["rice", "beans"].map(|item| valley.fixture.get_stock(depot, item)), [100_000, beans]);
+    }
+}
+
+#[test]
+fn sender_changes_no_stock_of_a_receiver_that_has_resumed_or_was_moved() {
     let mut valley = create_valley();
     valley.apply_request(0, create_open_count(100_500));
     valley.fixture.suspend_depots(&[0]).unwrap();
-    let request = valley.add_answer(1, json!({"kind": "return", "waybill": 0}), "counted_by_receiver", 0);
-    assert!(
-        valley.prepare_entry(1, &request).is_ok(),
-        "known bug: a load that a departed receiver has counted cannot be returned"
-    );
+    valley.queue_request(1, valley.add_answer(1, create_reverse(0), "counted_by_receiver", 0));
+    let mut moved_valley = valley.clone();
+    valley.resume_depot(0);
+    assert_eq!((valley.commit_last_entry(1), valley.get_rice(0)), ("answer_required", 100_500));
+
+    moved_valley.move_stock(0, 2, Value::Null).unwrap();
+    assert_eq!(moved_valley.commit_last_entry(1), "answer_required");
+    moved_valley.apply_request(1, moved_valley.add_answer(1, create_reverse(0), "counted_by_receiver", 0));
+    assert_eq!([0, 1, 2].map(|depot| moved_valley.get_rice(depot)), [0, 100_000, 200_500]);
 }

@@ -66,6 +66,7 @@ fn only_an_unconfirmed_transfer_is_reversible() {
 #[test]
 fn count_with_book_quantity_keeps_later_issues() {
     let mut valley = Valley::new();
+    valley.read_stock(0);
     valley.apply_request(0, create_issue(1, 50));
     valley.queue_request(
         0,

@@ -52,7 +52,7 @@ fn move_behind_a_complete_count_applies_whatever_that_has_found() {
 #[test]
 fn move_between_a_cut_off_and_its_count_is_an_undated_arrival() {
     let mut valley = create_valley(5000);
-    let cut_offs = [valley.open_sheet(1), json!({"book_quantity": 100_000})];
+    let cut_offs = [valley.open_sheet(1), json!({"book_quantity": valley.read_stock(1)})];
     valley.apply_request(1, create_movement(-1));
     valley.move_stock(6, 1, Value::Null).unwrap();
     valley.apply_request(1, create_movement(-2));

@@ -1,12 +1,15 @@
 //! The depots of a [`Fixture`], with the queue and the history that each one's node keeps.
 
-use std::{convert::Infallible, ops::ControlFlow};
+use std::{
+    convert::Infallible,
+    ops::{ControlFlow, RangeInclusive},
+};
 
 use serde_json::{Value, json};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
-    Acceptance, Batch, Block, DepotHistory, DepotWeight, EncodedEntry, Execution, Outcome, PastEntry, PrepareError,
-    Question,
+    Acceptance, AfterSequence, Batch, Block, DepotHistory, DepotWeight, EncodedEntry, Entry, Execution, Outcome,
+    PastEntry, PrepareError, Question,
 };
 
 use crate::fixture::{DEPOT_COUNT, Fixture};
@@ -49,6 +52,9 @@ pub struct Node {
     /// It lacks the entries that the [`Fixture`] commits by itself.
     history: Vec<PastEntry>,
     has_gap: bool,
+    last_ticket: u64,
+    /// The number of committed entries and the last ticket at each read of the stock.
+    reads: Vec<(u64, u64)>,
 }
 
 impl DepotHistory for Node {
@@ -66,6 +72,10 @@ impl DepotHistory for Node {
 
     fn get_queued_acceptance(&self, index: usize) -> Option<Acceptance> {
         self.queue.get(index).map(|&(_, acceptance)| acceptance)
+    }
+
+    fn find_last_read_ticket(&self, end_sequences: RangeInclusive<u64>) -> Option<u64> {
+        self.reads.iter().rfind(|(sequence, _)| end_sequences.contains(sequence)).map(|&(_, ticket)| ticket)
     }
 }
 
@@ -101,6 +111,17 @@ impl Valley {
         self.fixture.get_stock(depot, "rice")
     }
 
+    /// Records that `depot`'s node shows its stock, and returns that of rice.
+    pub fn read_stock(&mut self, depot: NodeIndex) -> u64 {
+        let node = &mut self.nodes[usize::from(depot)];
+        node.reads.push((self.fixture.ledger.get_next_sequence(depot), node.last_ticket));
+        self.get_rice(depot)
+    }
+
+    pub fn get_last_ticket(&self, depot: NodeIndex) -> u64 {
+        self.nodes[usize::from(depot)].last_ticket
+    }
+
     pub fn count_queued_entries(&self, depot: NodeIndex) -> u64 {
         self.nodes[usize::from(depot)].queue.len() as u64
     }
@@ -112,19 +133,32 @@ impl Valley {
 
     /// Returns the field that a stocktake sheet gives to its counts.
     pub fn open_sheet(&self, depot: NodeIndex) -> Value {
-        json!({"after_sequence": self.get_next_sequence(depot) - 1})
+        let checksums = self.nodes[usize::from(depot)].queue.iter().map(|(_, acceptance)| acceptance.checksum);
+        json!({"after_sequence": AfterSequence::new(self.fixture.ledger.get_next_sequence(depot), checksums)})
     }
 
-    /// Returns whether one of `depot`'s entries that were accepted after `sequence` has changed its stock of `item` and `lot`.
-    pub fn has_changed_stock(&self, depot: NodeIndex, (item, lot): (&str, Option<&str>), sequence: u64) -> bool {
+    /// Returns whether one of `depot`'s entries that were accepted after `ticket` has changed its stock of `item` and `lot`.
+    pub fn has_changed_stock(&self, depot: NodeIndex, (item, lot): (&str, Option<&str>), ticket: u64) -> bool {
         let goods = (self.fixture.ledger.catalog().find_item(item).unwrap(), lot.map(|lot| lot.parse().unwrap()));
-        self.nodes[usize::from(depot)].history.iter().filter(|entry| entry.acceptance.unwrap().sequence > sequence).any(
+        self.nodes[usize::from(depot)].history.iter().filter(|entry| entry.acceptance.unwrap().ticket > ticket).any(
             |entry| {
                 let movements =
                     entry.movements.iter().filter(|movement| (movement.item, movement.lot.clone()) == goods);
                 movements.map(|movement| movement.quantity).sum::<i64>() != 0
             },
         )
+    }
+
+    /// Returns `depot`'s node to a copy of its disk that lacks the pending entries.
+    pub fn lose_queue(&mut self, depot: NodeIndex) {
+        self.nodes[usize::from(depot)].queue.clear();
+        self.restart_node(depot);
+    }
+
+    /// Commits a boot entry, which overtakes the queue.
+    pub fn restart_node(&mut self, depot: NodeIndex) {
+        self.nodes[usize::from(depot)].reads.clear();
+        self.fixture.commit_entries([(depot, Entry::Boot { boot_id: 2 })]);
     }
 
     pub fn lose_history(&mut self, depot: NodeIndex) {
@@ -146,8 +180,15 @@ impl Valley {
     }
 
     pub fn queue_entry(&mut self, depot: NodeIndex, entry: EncodedEntry) {
-        let acceptance = Acceptance { sequence: self.get_next_sequence(depot), date: self.fixture.ledger.date() };
-        self.nodes[usize::from(depot)].queue.push((entry, acceptance));
+        let (node, ledger) = (&mut self.nodes[usize::from(depot)], &self.fixture.ledger);
+        node.last_ticket += 1;
+        let acceptance = Acceptance {
+            ticket: node.last_ticket,
+            checksum: node.last_ticket as u32,
+            first_pending_sequence: ledger.get_next_sequence(depot),
+            date: Some(ledger.date()),
+        };
+        node.queue.push((entry, acceptance));
     }
 
     /// Queues `request`, which must need no answer.

@@ -34,8 +34,7 @@ function openEarlierCountDialog(context, setSheet) {
   const { api } = context;
   const date = createPastDateInput(context);
   const sequence = createElement("input", {
-    inputMode: "numeric",
-    pattern: "\\d{1,12}",
+    pattern: "\\d{1,12}(-[Pp]\\d+-[0-9A-Fa-f]{6})?",
     placeholder: "Only from a printed sheet",
   });
   openDialog({
@@ -48,10 +47,7 @@ function openEarlierCountDialog(context, setSheet) {
       createField("After entry", sequence),
     ],
     submitLabel: "Open",
-    submit: async () =>
-      setSheet(
-        await fetchSheet(api, { date: date.value, afterSequence: sequence.value ? Number(sequence.value) : null }),
-      ),
+    submit: async () => setSheet(await fetchSheet(api, { date: date.value, afterSequence: sequence.value || null })),
   });
 }
 

@@ -51,7 +51,7 @@ export async function fetchRecentEntries(api, { afterSequence, date, ticks }) {
   const precedesCutOff = ({ sequence, accepted_sequence: acceptedSequence, date: entryDate }) =>
     afterSequence === null
       ? (entryDate ?? date) < date
-      : Math.min(sequence ?? Infinity, acceptedSequence ?? Infinity) <= afterSequence;
+      : Math.min(sequence ?? Infinity, acceptedSequence ?? Infinity) <= parseInt(`${afterSequence}`, 10);
   const filter = { without_card: true, with_predictions: true, allow_stale: true };
   const { submissions } = await api.searchSubmissions(filter, precedesCutOff);
   /** @param {Submission} submission */

@@ -20,7 +20,7 @@
 /**
  * @typedef {object} Sheet
  * @property {string} date
- * @property {number | null} afterSequence The depot's last entry before the cut-off, if there is one and it is known.
+ * @property {number | string | null} afterSequence The depot's last entry before the cut-off, if there is one and it is known.
  * @property {boolean} isEarlier Whether the cut-off precedes the sheet. The rows' `bookQuantity` is then meaningless.
  * @property {SheetRow[]} rows
  * @property {Waybill[]} waybills Those that were open at the cut-off or have been since.

@@ -72,7 +72,7 @@ pub(super) fn describe_submission(
     };
     let mut reply = EntryReply {
         source: submission.source,
-        accepted_sequence: submission.context.acceptance.map(|acceptance| acceptance.sequence),
+        accepted_sequence: submission.context.accepted_at.map(|accepted_at| accepted_at.sequence),
         ticket: submission.ticket,
         submitted_unix_ms: submission.submitted_unix_ms,
         ..create_reply(submission.id.unwrap_or_default(), entry, submitted_by, reading)
@@ -187,7 +187,10 @@ fn is_withdrawn_replacement(
 }
 
 pub(super) fn describe_movements(movements: Vec<Movement>, ledger: &Ledger) -> Vec<EntryMovement> {
-    let changes = movements.into_iter().filter(|movement| movement.kind != MovementKind::OverAllowance);
+    // A count adjustment with a counterparty is what a return takes from the stock of a departed receiver.
+    let is_own =
+        |movement: &Movement| movement.kind != MovementKind::CountAdjustment || movement.counterparty.is_none();
+    let changes = movements.into_iter().filter(|movement| movement.kind != MovementKind::OverAllowance).filter(is_own);
     changes.map(|movement| describe_movement(movement, ledger)).collect()
 }
 

@@ -43,7 +43,7 @@ pub(super) async fn get_balances(
     readable: Readable,
 ) -> Result<Response, Problem> {
     let result = query_snapshot(&shared, |view, reader| {
-        Ok((view.clone(), shared.replica.lock().get_last_sequence(view, reader)?))
+        Ok((view.clone(), shared.replica.lock().get_after_sequence(view, reader)?))
     });
     let (reading, after_sequence) = match (result.await, shared.view.borrow().clone()) {
         (Ok((view, after_sequence)), _) => (readable.read_shared_state(&shared, &view)?, after_sequence),
@@ -53,6 +53,7 @@ pub(super) async fn get_balances(
     };
     let head = reading.create_reply(Balances { balances: Vec::new(), after_sequence });
     let depot = filter.resolve_depot(&reading)?;
+    shared.record_stock_read(&reading.ledger, depot);
     stream_rows(head, "balances", own_rows!(reading.ledger.iter_balances(depot))).await
 }
 
@@ -109,10 +110,12 @@ pub(super) async fn get_depots(reading: ReadSnapshot) -> ReadReply<Depots> {
     (status = 404, description = "No such depot"),
 ))]
 pub(super) async fn get_lots(
+    State(shared): SharedState,
     QueryParameters(filter): QueryParameters<DepotFilter>,
     reading: ReadSnapshot,
 ) -> Result<Response, Problem> {
     let (head, depot) = (reading.create_reply(Lots { lots: Vec::new() }), filter.resolve_depot(&reading)?);
+    shared.record_stock_read(&reading.ledger, depot);
     stream_rows(head, "lots", own_rows!(reading.ledger.iter_lots(depot))).await
 }
 

@@ -22,9 +22,7 @@ use super::index::effects::{self, Effects, Reversal};
 use super::index::history;
 use super::index::search::{self, SubmissionFilter};
 use super::index::updates::HAS_CHANGED_SPELLINGS;
-use super::rows::{
-    FOREIGN_END_SEQUENCE, IS_LAST_SENDER, StoredBlock, select_submissions, select_variable, strip_checksum,
-};
+use super::rows::{IS_LAST_SENDER, StoredBlock, select_submissions, select_variable, strip_checksum};
 
 /// The number of unmatched entries that one request is compared with, while other requests wait.
 const MAX_COMPARED_ENTRIES: usize = 5000;
@@ -308,10 +306,6 @@ impl Store for Reader {
     ) -> Result<bool, StorageError> {
         let gap_height = self.get_gaps()?.iter().filter(|gap| gap.has_own_entries).map(|gap| gap.last_height).max();
         run_in_directory(&self.directory, || history::visit_entries(&self.connection, end_sequence, gap_height, visit))
-    }
-
-    fn get_foreign_end_sequence(&self) -> Result<Option<u64>, StorageError> {
-        run_in_directory(&self.directory, || select_variable(&self.connection, FOREIGN_END_SEQUENCE))
     }
 
     fn is_last_sender(&self) -> Result<bool, StorageError> {

@@ -92,8 +92,6 @@ impl StoredBlock {
 
 /// The variable that holds [`Store::is_last_sender`](slotledger_replica::Store::is_last_sender).
 pub(super) const IS_LAST_SENDER: &str = "is_last_sender";
-/// The variable that holds [`Store::get_foreign_end_sequence`](slotledger_replica::Store::get_foreign_end_sequence).
-pub(super) const FOREIGN_END_SEQUENCE: &str = "foreign_end_sequence";
 
 pub(super) fn select_variable<T: DeserializeOwned>(
     connection: &Connection,

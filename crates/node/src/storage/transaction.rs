@@ -10,8 +10,7 @@ use super::error::StorageFault;
 use super::gaps::store_gap;
 use super::index::updates;
 use super::rows::{
-    FOREIGN_END_SEQUENCE, IS_LAST_SENDER, StoredBlock, append_checksum, encode_submission, select_submissions,
-    store_variable,
+    IS_LAST_SENDER, StoredBlock, append_checksum, encode_submission, select_submissions, store_variable,
 };
 use super::running_time::{raise_running_time, select_running_time};
 
@@ -68,10 +67,6 @@ impl Transaction for SqlTransaction<'_> {
 
     fn insert_committee_change(&mut self, change: &CommitteeChange, committee: &Committee) -> Result<(), StorageFault> {
         insert_committee(self.0, Some(change), committee)
-    }
-
-    fn set_foreign_end_sequence(&mut self, sequence: u64) -> Result<(), StorageFault> {
-        store_variable(self.0, FOREIGN_END_SEQUENCE, &sequence)
     }
 
     fn set_last_sender(&mut self, is_last_sender: bool) -> Result<(), StorageFault> {

@@ -3,6 +3,7 @@
 use std::fs;
 
 use serde_json::{Value, json};
+use slotledger_ledger::AfterSequence;
 
 use super::cluster::{Cluster, get_today};
 use super::concurrency::post_entry;
@@ -109,7 +110,8 @@ fn entry_that_is_pending_when_the_sheet_opens_precedes_the_count_after_a_restart
         assert_eq!(reply["outcome"], "applied", "{reply}");
     }
     let sequence = cluster.nodes[0].send_get("/v1/entries/rice-before").json["sequence"].as_u64();
-    assert!(sequence > counts[0]["after_sequence"].as_u64(), "{sequence:?}");
+    let after_sequence: AfterSequence = serde_json::from_value(counts[0]["after_sequence"].clone()).unwrap();
+    assert!(sequence > Some(after_sequence.sequence), "{sequence:?}");
     assert_eq!(items.map(|item| cluster.get_stock(item)), opening_stocks.map(|stock| stock + 528));
 }
 
@@ -156,24 +158,29 @@ fn open_sheet(cluster: &Cluster, quantity: u64) -> Value {
     })
 }
 
+/// Submits `count`, which must ask, with the answer that the entries in doubt follow it. Returns the stock of rice.
+fn submit_count_before_doubts(cluster: &Cluster, mut count: Value) -> u64 {
+    let question = post_entry(&cluster.nodes[0], "count", count.clone(), 180).json["question"].take();
+    assert_eq!(question["code"], "counted_entries");
+    count.as_object_mut().unwrap().extend(question["answers"][1]["fields"].as_object().unwrap().clone());
+    assert_eq!(post_entry(&cluster.nodes[0], "count", count, 180).json["outcome"], "applied");
+    cluster.get_stock("rice")
+}
+
 /// Counts 900 kg of rice, including the 60 kg of a pending issue that are handed over later. Returns the stock.
 fn count_goods_of_pending_issue(is_restarted: bool) -> u64 {
     let mut cluster = Cluster::start(get_today());
     cluster.nodes.drain(2..).for_each(RunningNode::stop_node);
     let issue = json!({"kind": "issue", "item": "rice", "quantity": 60, "recipient": "clinic-1"});
     assert_eq!(post_entry(&cluster.nodes[0], "issue", issue.clone(), 0).status, 202);
-    let mut count = open_sheet(&cluster, 900);
+    let count = open_sheet(&cluster, 900);
     if is_restarted {
         cluster.restart_first_node(|_| ());
     }
     cluster.nodes.extend(cluster.configs[2..].iter().map(RunningNode::start));
     cluster.nodes[0].wait_until_ready();
     assert_eq!(post_entry(&cluster.nodes[0], "issue", issue, 180).json["outcome"], "applied");
-    if post_entry(&cluster.nodes[0], "count", count.clone(), 180).json["question"]["code"] == "counted_entries" {
-        count["is_counted"] = false.into();
-    }
-    assert_eq!(post_entry(&cluster.nodes[0], "count", count, 180).json["outcome"], "applied");
-    cluster.get_stock("rice")
+    submit_count_before_doubts(&cluster, count)
 }
 
 #[test]
@@ -182,13 +189,11 @@ fn count_asks_about_an_issue_that_was_pending_when_its_sheet_opened() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: issue_pending_at_sheet_after_restart")]
 fn count_asks_about_an_issue_that_was_pending_when_its_sheet_opened_after_a_restart() {
-    assert_eq!(count_goods_of_pending_issue(true), 840, "known bug: issue_pending_at_sheet_after_restart");
+    assert_eq!(count_goods_of_pending_issue(true), 840);
 }
 
 #[test]
-#[should_panic(expected = "known bug: sheet_after_recent_disk_copy")]
 fn sheet_keeps_later_entries_if_an_old_disk_lacks_only_pending_entries() {
     let mut cluster = Cluster::start(get_today());
     let receipt = json!({"kind": "receive", "item": "rice", "quantity": 7, "occurred_on": "now"});
@@ -206,8 +211,7 @@ fn sheet_keeps_later_entries_if_an_old_disk_lacks_only_pending_entries() {
     for id in ["d", "e", "f"] {
         assert_eq!(post_entry(&cluster.nodes[0], id, receipt.clone(), 180).json["outcome"], "applied");
     }
-    let is_asked = post_entry(&cluster.nodes[0], "count", count, 180).json["question"]["code"] == "previous_disk";
-    assert!(is_asked || cluster.get_stock("rice") == 921, "known bug: sheet_after_recent_disk_copy");
+    assert_eq!(submit_count_before_doubts(&cluster, count), 921);
 }
 
 #[test]
@@ -220,7 +224,7 @@ fn sheet_whose_pending_entries_were_lost_with_the_disk_asks_and_keeps_the_later_
     for id in ["a", "b", "c"] {
         assert_eq!(post_entry(&cluster.nodes[0], id, create_receipt(100), 0).status, 202);
     }
-    let mut count = open_sheet(&cluster, opening_stock + 298);
+    let count = open_sheet(&cluster, opening_stock + 298);
     cluster.restart_first_node(|config| fs::remove_dir_all(&config.data_dir).unwrap());
     cluster.nodes.extend(cluster.configs[1..].iter().map(RunningNode::start));
     cluster.nodes[0].wait_until_ready();
@@ -228,19 +232,30 @@ fn sheet_whose_pending_entries_were_lost_with_the_disk_asks_and_keeps_the_later_
     for id in ["d", "e", "f"] {
         assert_eq!(post_entry(&cluster.nodes[0], id, create_receipt(7), 180).json["outcome"], "applied");
     }
-    let answer_question = |count: &mut Value, id, code, index: usize| {
-        let question = post_entry(&cluster.nodes[0], id, count.clone(), 180).json["question"].take();
-        assert_eq!(question["code"], code);
-        count.as_object_mut().unwrap().extend(question["answers"][index]["fields"].as_object().unwrap().clone());
-    };
-    answer_question(&mut count, "old", "previous_disk", 0);
-    answer_question(&mut count, "old", "counted_entries", 1);
-    assert_eq!(post_entry(&cluster.nodes[0], "old", count, 180).json["outcome"], "applied");
-    assert_eq!(cluster.get_stock("rice"), opening_stock + 298 + 21);
+    assert_eq!(submit_count_before_doubts(&cluster, count), opening_stock + 298 + 21);
 
-    let mut count = open_sheet(&cluster, 900);
+    let count = open_sheet(&cluster, 900);
     assert_eq!(post_entry(&cluster.nodes[0], "g", create_receipt(5), 180).json["outcome"], "applied");
-    answer_question(&mut count, "new", "previous_disk", 1);
     assert_eq!(post_entry(&cluster.nodes[0], "new", count, 180).json["outcome"], "applied");
     assert_eq!(cluster.get_stock("rice"), 905);
+}
+
+#[test]
+fn book_quantity_asks_only_about_the_receipt_that_was_pending_when_it_was_read() {
+    let mut cluster = Cluster::start(get_today());
+    let create_receipt =
+        |quantity| json!({"kind": "receive", "item": "rice", "quantity": quantity, "occurred_on": "now"});
+    cluster.nodes.drain(2..).for_each(RunningNode::stop_node);
+    assert_eq!(post_entry(&cluster.nodes[0], "before", create_receipt(340), 0).status, 202);
+    let balances = cluster.nodes[0].send_get("/v1/balances?depot=0&allow_stale=true").json["balances"].take();
+    let book_quantity = &balances.as_array().unwrap().iter().find(|row| row["item"] == "rice").unwrap()["stock"];
+    assert_eq!(post_entry(&cluster.nodes[0], "after", create_receipt(7), 0).status, 202);
+    cluster.nodes.extend(cluster.configs[2..].iter().map(RunningNode::start));
+    assert_eq!(post_entry(&cluster.nodes[0], "after", create_receipt(7), 180).json["outcome"], "applied");
+    let count = json!({
+        "kind": "count", "item": "rice", "quantity": 900, "book_quantity": book_quantity, "has_unbooked_documents": false,
+    });
+    let (codes, _, reply) = answer_questions(&cluster.nodes[0], "count", count);
+    assert_eq!((json!(codes), &reply["outcome"]), (json!(["counted_entries"]), &json!("applied")));
+    assert_eq!(cluster.get_stock("rice"), 907);
 }

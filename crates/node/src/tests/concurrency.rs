@@ -83,6 +83,7 @@ fn count_is_checked_against_the_stored_entries_since_its_book_quantity() {
         "kind": "count", "item": "rice", "quantity": 100_480, "book_quantity": 100_500, "has_unbooked_documents": false,
     });
     let duplicate = apply_entry("duplicate", create_entry("receive", 500));
+    assert_eq!(cluster.get_stock("rice"), 100_500);
     apply_entry("write-off", create_entry("write_off", 3));
     let mistake = apply_entry("mistake", create_entry("write_off", 7));
     apply_entry("undo-mistake", json!({"kind": "reverse", "target_sequence": mistake}));

@@ -95,7 +95,8 @@ fn sheet_and_predictions_include_the_pending_entries() {
         |sheet: &Value, item: &str| sheet["rows"].as_array().unwrap().iter().find(|row| row["item"] == item).cloned();
     let get_rice = |sheet: &Value| find_row(sheet, "rice").unwrap()["book_quantity"].as_u64().unwrap();
     assert_eq!(get_rice(&sheet), get_rice(&first_sheet) + 20);
-    assert_eq!(sheet["after_sequence"], first_sheet["after_sequence"].as_u64().unwrap() + 3);
+    let expected_prefix = format!("{}-P3-", first_sheet["after_sequence"].as_u64().unwrap() + 3);
+    assert!(sheet["after_sequence"].as_str().unwrap().starts_with(&expected_prefix), "{sheet}");
     assert_eq!(node.send_get("/v1/balances?allow_stale=true").json["after_sequence"], sheet["after_sequence"]);
     assert_eq!(Vec::from_iter(sheet["waybills"].as_array().unwrap().iter().map(|waybill| &waybill["sender"])), [2]);
     let lot_row = find_row(&sheet, "amoxicillin").unwrap();

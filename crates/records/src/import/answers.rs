@@ -50,9 +50,6 @@ pub struct Answers {
     /// Whether the file's counts are newer than the booked ones of their date
     #[arg(long, value_name = "true|false")]
     pub is_newer_count: Option<bool>,
-    /// Whether the sheet was opened before the node's disk was replaced or restored
-    #[arg(long, value_name = "true|false")]
-    pub is_previous_disk: Option<bool>,
     /// Whether goods moved before the count whose documents are not booked yet
     #[arg(long, value_name = "true|false")]
     pub has_unbooked_documents: Option<bool>,

@@ -104,10 +104,7 @@ pub fn build_exception_report(
     let classifier =
         Classifier { ledger: &scanner.ledger, history: History::read(&scanner)?, dates, describe_proposal };
     let mut rows = scanner.collect(period.get_segment_indexes(), None, |entry, rows| {
-        let has_depot = |depot| {
-            depot == entry.depot
-                || entry.movements.iter().any(|it| it.depot == depot) && matches!(entry.entry, Entry::Admin(_))
-        };
+        let has_depot = |depot| depot == entry.depot || entry.movements.iter().any(|it| it.depot == depot);
         if entry.is_applied && depot.is_none_or(has_depot) {
             classifier.add_rows(entry, rows);
             classifier.add_reclassification_rows(entry, rows);

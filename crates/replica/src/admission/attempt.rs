@@ -1,11 +1,10 @@
 //! What a client sends, and the state against which it is checked.
 
-use std::ops::RangeInclusive;
-
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{DistinctFrom, RepetitionCheck, Role};
 use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger, PastEntry};
 
+use super::StockReads;
 use crate::calendar::{DateAnswer, HostClock};
 use crate::records::RunningTime;
 use crate::records::Submission;
@@ -103,8 +102,7 @@ pub(super) struct Context<'a, S> {
     pub queued_submissions: &'a [Submission],
     /// The entries that have led from the ledger of `view` to `ledger`, oldest first.
     pub series_entries: &'a [PastEntry],
-    /// The sequence numbers that were pending when each recent sheet was opened, oldest sheet first.
-    pub pending_sheets: &'a [RangeInclusive<u64>],
+    pub stock_reads: Option<&'a StockReads>,
     pub clock: HostClock,
 }
 
@@ -118,7 +116,7 @@ impl<'a, S> Context<'a, S> {
             ledger: &view.ledger,
             queued_submissions,
             series_entries: &[],
-            pending_sheets: &[],
+            stock_reads: None,
             clock,
         }
     }

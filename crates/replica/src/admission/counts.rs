@@ -1,6 +1,6 @@
 //! Orders an entry against the depot's counts.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use slotledger_ledger::{Acceptance, DepotHistory, EncodedEntry, PastEntry, PrepareError};
 
@@ -47,14 +47,10 @@ impl<S: Store> DepotHistory for Context<'_, S> {
     }
 
     fn get_queued_acceptance(&self, index: usize) -> Option<Acceptance> {
-        self.queued_submissions.get(index)?.context.acceptance
+        Some(self.queued_submissions.get(index)?.get_acceptance())
     }
 
-    fn get_first_pending_sequence(&self, after_sequence: u64) -> Option<u64> {
-        self.pending_sheets.iter().find(|sequences| *sequences.end() == after_sequence).map(|it| *it.start())
-    }
-
-    fn get_foreign_end_sequence(&self) -> Result<Option<u64>, S::Error> {
-        self.store.get_foreign_end_sequence()
+    fn find_last_read_ticket(&self, end_sequences: RangeInclusive<u64>) -> Option<u64> {
+        self.stock_reads?.find_last_ticket(end_sequences)
     }
 }

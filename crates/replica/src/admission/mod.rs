@@ -11,29 +11,28 @@ mod preconditions;
 mod retry;
 mod series;
 mod similarity;
+mod stock_reads;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_http_api::{Role, get_bound_depot};
-use slotledger_ledger::{Acceptance, EncodedEntry, EntryKind, Movement, Outcome, RequestError};
+use slotledger_ledger::{AfterSequence, EncodedEntry, EntryKind, Ledger, Movement, Outcome, RequestError};
 
 use self::attempt::Context;
 pub use self::attempt::{Attempt, Draft, RepetitionDraft};
 pub use self::duplicates::Finding;
 pub use self::retry::Admitted;
 pub use self::series::Series;
+pub(crate) use self::stock_reads::StockReads;
 use crate::calendar::HostClock;
 use crate::queue::{NewSubmission, check_view};
-use crate::records::{Submission, SubmissionContext};
+use crate::records::{AcceptedAt, Submission, SubmissionContext};
 use crate::refusal::{AdmissionError, Refusal};
 use crate::replica::Replica;
 use crate::store::Store;
 use crate::view::{StaleReason, View};
-
-/// Bounds the memory for sheets that were opened with pending entries.
-const MAX_PENDING_SHEETS: usize = 4_096;
 
 impl Replica {
     /// Returns the submission with `attempt`'s id. If there is none, creates one and passes it to `submit`.
@@ -87,14 +86,15 @@ impl Replica {
             None => self.prepare_entry(&Context::new(view, store, queued_submissions, clock), draft)?,
         };
         let created_unix_ms = draft.repetition.as_ref().map(|repetition| repetition.check.created_unix_ms);
-        let sequence = ledger.get_next_sequence(depot) + queued_submissions.len() as u64;
-        let acceptance = Some(Acceptance { sequence, date: ledger.date() });
+        let first_pending_sequence = ledger.get_next_sequence(depot);
+        let sequence = first_pending_sequence + queued_submissions.iter().filter(|it| it.id.is_some()).count() as u64;
+        let accepted_at = Some(AcceptedAt { first_pending_sequence, sequence, date: ledger.date() });
         let new_submission = NewSubmission {
             id: Some(id.clone()),
             request_hash: Some(retry::hash_request(&draft.request)),
             source: draft.source.clone(),
             context: SubmissionContext {
-                acceptance,
+                accepted_at,
                 ..SubmissionContext::new(ledger, &draft.request, created_unix_ms)
             },
             entry,
@@ -119,21 +119,16 @@ impl Replica {
         Ok(Series::new(view, queued_submissions).ledger().predict_movements(view.depot, &entry))
     }
 
-    /// Returns the sequence number that the depot's last entry has or will have, unless it has none.
-    pub fn get_last_sequence<S: Store>(&self, view: &View, store: &S) -> Result<Option<u64>, S::Error> {
-        let queued_count = self.queue.list_queued_submissions(store)?.len() as u64;
-        Ok((view.ledger.get_next_sequence(view.depot) + queued_count).checked_sub(1))
+    /// Returns the position after the depot's committed and pending entries, unless it has none.
+    pub fn get_after_sequence<S: Store>(&self, view: &View, store: &S) -> Result<Option<AfterSequence>, S::Error> {
+        let submissions = self.queue.list_queued_submissions(store)?;
+        let checksums = submissions.iter().filter(|it| it.id.is_some()).map(|it| it.get_acceptance().checksum);
+        Ok(AfterSequence::new(view.ledger.get_next_sequence(view.depot), checksums))
     }
 
-    /// Returns the `after_sequence` of a sheet that is opened now, and remembers which entries are pending.
-    pub fn open_sheet<S: Store>(&mut self, view: &View, store: &S) -> Result<Option<u64>, S::Error> {
-        let after_sequence = self.get_last_sequence(view, store)?;
-        let sequences = after_sequence.map(|sequence| view.ledger.get_next_sequence(view.depot)..=sequence);
-        if let Some(sequences) = sequences.filter(|it| !it.is_empty() && !self.pending_sheets.contains(it)) {
-            self.pending_sheets.drain(..self.pending_sheets.len().saturating_sub(MAX_PENDING_SHEETS - 1));
-            self.pending_sheets.push(sequences);
-        }
-        Ok(after_sequence)
+    /// Records that a client reads the depot's stock in `ledger`, which lacks the pending entries. `view` must be current.
+    pub fn record_stock_read(&mut self, view: &View, ledger: &Ledger) {
+        self.stock_reads.record_read(ledger.get_next_sequence(view.depot), self.queue.get_last_ticket(view));
     }
 
     /// Returns the series that starts after the depot's queued entries.
@@ -191,7 +186,7 @@ impl Replica {
         if view.get_stale_reason().is_none() {
             self.calendar.check_entry(&view.ledger, depot, &content, date_answer, clock)?;
         }
-        let context = &Context { pending_sheets: &self.pending_sheets, ..*context };
+        let context = &Context { stock_reads: Some(&self.stock_reads), ..*context };
         let entry =
             ledger.attribute_entry(depot, &counts::prepare_entry(context, &self.queue, draft)?, &draft.submitted_by);
         let expected_lots = draft.request.expected_lots.as_deref().unwrap_or_default();

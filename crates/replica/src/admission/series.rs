@@ -1,7 +1,7 @@
 //! Executes a depot's entries on a copy of the ledger, before they commit or are submitted.
 
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Batch, Block, BlockError, EncodedEntry, Ledger, Outcome, PastEntry};
+use slotledger_ledger::{Acceptance, Batch, Block, BlockError, EncodedEntry, Ledger, Outcome, PastEntry};
 
 use crate::records::Submission;
 use crate::view::{StaleReason, View};
@@ -22,7 +22,7 @@ impl Series {
             _ = series.execute_entries(queued_submissions.iter().map(|submission| submission.entry.clone()).collect());
         }
         for (entry, submission) in series.entries.iter_mut().zip(queued_submissions) {
-            entry.acceptance = submission.context.acceptance;
+            entry.acceptance = Some(submission.get_acceptance());
         }
         series
     }
@@ -39,7 +39,10 @@ impl Series {
     /// Executes `entry`, and returns its sequence number and its outcome.
     pub(super) fn append_entry(&mut self, entry: EncodedEntry) -> Result<(u64, Outcome), StaleReason> {
         let sequence = self.ledger.get_next_sequence(self.depot);
-        Ok((sequence, self.execute_entries(vec![entry])?.remove(0)))
+        let outcome = self.execute_entries(vec![entry])?.remove(0);
+        let acceptance = Acceptance { ticket: u64::MAX, checksum: 0, first_pending_sequence: sequence, date: None };
+        self.entries.last_mut().expect("the entry was executed").acceptance = Some(acceptance);
+        Ok((sequence, outcome))
     }
 
     fn execute_entries(&mut self, entries: Vec<EncodedEntry>) -> Result<Vec<Outcome>, StaleReason> {

@@ -238,12 +238,13 @@ impl History {
     }
 
     fn take_count(&mut self, depot: u16, goods: usize) -> Result<(), String> {
-        let (shelf, after_sequence) = (self.shelves[&(depot, goods)], self.valley.get_next_sequence(depot) - 1);
+        let (shelf, ticket) = (self.shelves[&(depot, goods)], self.valley.get_last_ticket(depot));
+        let after_sequence = serde_json::from_value(self.valley.open_sheet(depot)["after_sequence"].take()).unwrap();
         let is_same_moment = |(_, task): &(u64, Task)| matches!(task, Task::Book(it) if it.count.is_some() && (it.depot, &it.goods[..]) == (depot, &[goods]));
         // Two counts with one cut-off describe one moment by definition, so the second waits for a movement.
         let has_open_sheet = self.tasks.iter().filter(|task| is_same_moment(task)).any(|(_, task)| {
             let Task::Book(Document { count: Some(count), .. }) = task else { return false };
-            !self.profile.has_exceptions || !self.has_moved_since(depot, goods, count.after_sequence)
+            !self.profile.has_exceptions || !self.has_moved_since(depot, goods, count.ticket)
         });
         if has_open_sheet || !self.is_date_current() {
             return Ok(());
@@ -254,7 +255,11 @@ impl History {
             0 => json!({}),
             1 => json!({"after_sequence": after_sequence}),
             2 => json!({"after_sequence": after_sequence, "counted_on": self.format_day(self.time)}),
-            3 if self.valley.count_queued_entries(depot) == 0 => {
+            3 => {
+                // Some figures are read at another depot's node.
+                if self.rng.random() {
+                    self.valley.read_stock(depot);
+                }
                 json!({"book_quantity": self.get_book_quantity(depot, goods)})
             }
             _ => json!({"counted_on": self.format_day(self.time)}),
@@ -262,7 +267,7 @@ impl History {
         let is_current = cut_off == json!({});
         let request = json!({"kind": "count", "has_unbooked_documents": shelf.unbooked_count > 0});
         let request = merge_fields(merge_fields(request, cut_off), create_line(goods, shelf.quantity));
-        let count = Some(Count { time: self.time, loss_total: shelf.loss_total, after_sequence, sequence: 0 });
+        let count = Some(Count { time: self.time, loss_total: shelf.loss_total, after_sequence, ticket, sequence: 0 });
         let document =
             Document { goods: vec![goods], is_unbooked: false, count, ..self.create_document(depot, request, &[]) };
         if is_current {

@@ -1,6 +1,7 @@
 //! What physically happens. Nothing here uses the ledger.
 
 use serde_json::{Value, json};
+use slotledger_ledger::AfterSequence;
 
 pub const STEPS_PER_DAY: u64 = 8;
 pub const OPENING_STOCK: i64 = 100_000;
@@ -41,7 +42,9 @@ pub struct Count {
     pub time: u64,
     pub loss_total: i64,
     /// The depot's last entry when it was taken, and its own entry.
-    pub after_sequence: u64,
+    pub after_sequence: AfterSequence,
+    /// The last ticket of the depot's node.
+    pub ticket: u64,
     pub sequence: u64,
 }
 

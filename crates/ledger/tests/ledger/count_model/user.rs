@@ -35,9 +35,9 @@ impl History {
             && (is_prompt && document.count.is_none() || self.is_date_current())
     }
 
-    /// Returns whether a committed entry after `sequence` has changed the book.
-    pub(super) fn has_moved_since(&self, depot: u16, goods: usize, sequence: u64) -> bool {
-        self.valley.has_changed_stock(depot, GOODS[goods], sequence)
+    /// Returns whether a committed entry after `ticket` has changed the book.
+    pub(super) fn has_moved_since(&self, depot: u16, goods: usize, ticket: u64) -> bool {
+        self.valley.has_changed_stock(depot, GOODS[goods], ticket)
     }
 
     fn complete_request(&mut self, document: &Document) -> Value {
@@ -157,7 +157,7 @@ impl History {
             let shelf = self.shelves.get_mut(&(document.depot, goods)).unwrap();
             shelf.unbooked_count += u32::from(document.is_unbooked);
             if let Some(count) = document.count {
-                document.request["after_sequence"] = count.after_sequence.into();
+                document.request["after_sequence"] = json!(count.after_sequence);
                 if shelf.last_count.is_some_and(|last_count| last_count.time == count.time) {
                     shelf.last_count = replaced_count;
                 }

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use rusqlite::Connection;
 use slotledger_ledger::{Date, PastEntry};
-use slotledger_replica::SubmissionState;
+use slotledger_replica::{Submission, SubmissionState};
 
 use super::effects::Effects;
 use crate::storage::copies::run_twice;
@@ -38,7 +38,7 @@ pub fn visit_entries(
         let effects = data.map(|data| decode_value("effects", &sequence.to_le_bytes(), &data)).transpose()?;
         let has_effects = effects.is_some();
         let Effects { date, movements } = effects.unwrap_or(Effects { date: Date::default(), movements: Vec::new() });
-        let acceptance = submission.as_ref().and_then(|submission| submission.context.acceptance);
+        let acceptance = submission.as_ref().map(Submission::get_acceptance);
         let entry = submission.map(|submission| submission.entry);
         result =
             visit(PastEntry { sequence, date, acceptance, entry, movements, has_effects }).break_value().map(|()| true);

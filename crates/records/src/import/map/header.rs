@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, ops::Range, str::FromStr};
 
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Card, EntryKind};
+use slotledger_ledger::{AfterSequence, AfterSequenceError, Card, EntryKind};
 use strum::EnumCount;
 
 use super::{
@@ -300,6 +300,14 @@ impl<'a> Header<'a> {
 
     pub fn parse_integer<T: FromStr>(&self, row: &Row, column: Column) -> Result<Option<T>, String> {
         self.parse_cell(row, column, |text| parse_integer(text, self.get_decimal_mark(row, self.get_index(column))))
+    }
+
+    /// A spreadsheet may have formatted the cell as a number.
+    pub fn parse_after_sequence(&self, row: &Row) -> Result<Option<AfterSequence>, String> {
+        let column = Column::AfterSequence;
+        self.parse_integer::<u64>(row, column).map(|sequence| sequence.map(Into::into)).or_else(|_| {
+            self.parse_cell(row, column, |text| text.parse().map_err(|error: AfterSequenceError| error.to_string()))
+        })
     }
 
     pub fn parse_card(&self, row: &Row, column: Column) -> Result<Option<Card>, String> {

@@ -115,7 +115,7 @@ impl<'a> RowParser<'a> {
             loss_reason: header.parse_cell(row, Column::LossReason, parse_reason)?,
             reason_code: header.parse_cell(row, Column::ReasonCode, parse_reason)?,
             book_quantity: self.parse_quantity(row, Column::BookQuantity, goods.item.as_deref())?,
-            after_sequence: header.parse_integer(row, Column::AfterSequence)?.filter(|_| kind == EntryKind::Count),
+            after_sequence: header.parse_after_sequence(row)?.filter(|_| kind == EntryKind::Count),
             target_sequence: header.parse_integer(row, Column::TargetSequence)?,
             new_card: header.parse_card(row, Column::NewCard)?,
             ..goods

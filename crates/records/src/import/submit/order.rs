@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use slotledger_ledger::{Date, EntryKind, EntryRequest, OccurredOn, PREVIOUS_DISK_ID};
+use slotledger_ledger::{Date, EntryKind, EntryRequest, OccurredOn};
 
 use crate::import::{
     answers::{Answers, CountedAt},
@@ -56,11 +56,8 @@ impl StatedRequest {
             sequences.filter_map(Result::transpose).collect::<Result<Vec<_>, E>>()
         };
         let mut request = self.request.clone();
-        request.after_sequence = request.after_sequence.or(list_sequences(&self.last_entries)?.into_iter().max());
-        if request.after_sequence != self.request.after_sequence {
-            // This cut-off is from the node's current entries, and not from a sheet.
-            request.uncounted_sequences.get_or_insert_default().push(PREVIOUS_DISK_ID);
-        }
+        let last_sequence = list_sequences(&self.last_entries)?.into_iter().max();
+        request.after_sequence = request.after_sequence.or(last_sequence.map(Into::into));
         if self.count_listed_entries() > 0 {
             request.counted_sequences.get_or_insert_default().extend(list_sequences(&self.counted_entries)?);
             request.uncounted_sequences.get_or_insert_default().extend(list_sequences(&self.uncounted_entries)?);
@@ -276,8 +273,7 @@ impl<'a> Timeline<'a> {
         stated.request.counted_on = date;
 
         let is_in_doubt = |event: &&Event| {
-            let is_before_cut_off =
-                matches!(event.entry, EntryReference::Sequence(sequence) if Some(sequence) <= *after_sequence);
+            let is_before_cut_off = matches!(event.entry, EntryReference::Sequence(sequence) if Some(sequence) <= after_sequence.map(|it| it.sequence));
             (event.line.may_have_goods(&count.line) || event.line.kind == EntryKind::Return)
                 && !has_other_date(event, count)
                 && date.is_none_or(|date| date <= event.last_date)

@@ -149,7 +149,6 @@ fn is_about_returned_load(step: &Step, question: &Question) -> bool {
 fn add_answer(request: &mut EntryRequest, question: &Question, step: &Step, answers: &Answers) -> bool {
     let listed_answer = match question.code.as_str() {
         "newer_count" => Some(answers.is_newer_count),
-        "previous_disk" => Some(answers.is_previous_disk),
         _ => is_about_returned_load(step, question).then_some(answers.is_counted_by_receiver),
     };
     if let Some(is_true) = listed_answer {
@@ -206,7 +205,6 @@ fn merge_questions(questions: &[(&Step, Question)]) -> Option<Question> {
         "newer_count" => {
             ("is_newer_count", format!("These goods have another count:{}", list_texts(&|it| it.code == first.code)))
         }
-        "previous_disk" => ("is_previous_disk", first.text.clone()),
         _ => return Some(first.clone()),
     };
     let answers = [("Yes", true), ("No", false)];

@@ -1,0 +1,88 @@
+//! Finds the entries that a stocktake sheet covers.
+
+use std::ops::ControlFlow;
+
+use super::{DepotHistory, PastEntry, Preparation, PrepareError, cut_off::Window};
+use crate::{AfterSequence, Date, Line, MovementKind, Rejection};
+
+impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
+    /// Returns the position before the committed or queued entry `sequence`, unless no entry precedes that.
+    pub(super) fn get_position_before(&self, sequence: u64) -> Option<AfterSequence> {
+        let entries = self.queued_entries.iter().filter(|entry| entry.sequence < sequence && !entry.is_system());
+        let checksums = entries.map(|entry| entry.acceptance.map_or(0, |acceptance| acceptance.checksum));
+        AfterSequence::new(sequence.min(self.committed_ledger.get_next_sequence(self.depot)), checksums)
+    }
+
+    /// Reads the entries that follow `after_sequence`.
+    pub(super) fn read_sheet_window(
+        &self,
+        line: &Line,
+        after_sequence: AfterSequence,
+        dates: Option<(Date, Date)>,
+    ) -> Result<Window, PrepareError<H::Error>> {
+        let next_sequence = self.ledger.get_next_sequence(self.depot);
+        let first_sequence = after_sequence.get_pending_entries().map(|(sequence, _)| sequence);
+        let min_end_sequence = first_sequence.unwrap_or(after_sequence.sequence.saturating_add(1));
+        if min_end_sequence > next_sequence {
+            return Err(Rejection::UnknownEntry(after_sequence.sequence).into());
+        }
+        let last_sequence = self.find_last_sequence(after_sequence)?;
+        let mut window = self.read_window(line, Some(last_sequence.map_or(min_end_sequence, |it| it + 1)), dates)?;
+        window.first_awaited_sequence = first_sequence;
+        if last_sequence.is_none() {
+            // Any entry since may be one that the sheet covered, or repeat a lost one.
+            window.uncertain_end_sequence = next_sequence;
+            window.dates = dates.unwrap_or((window.dates.0, self.ledger.date()));
+        }
+        Ok(window)
+    }
+
+    /// Returns the sequence number of the entry that `after_sequence` names, unless its submission was lost with a disk.
+    pub(super) fn find_last_sequence(
+        &self,
+        after_sequence: AfterSequence,
+    ) -> Result<Option<u64>, PrepareError<H::Error>> {
+        let Some((first_sequence, pending_entries)) = after_sequence.get_pending_entries() else {
+            return Ok(Some(after_sequence.sequence));
+        };
+        // The clients' entries from `first_sequence` on, newest first.
+        let mut acceptances = Vec::new();
+        let mut visit = |entry: &PastEntry| {
+            if entry.sequence < first_sequence {
+                return ControlFlow::Break(());
+            }
+            acceptances.extend((!entry.is_system()).then_some((entry.sequence, entry.acceptance)));
+            ControlFlow::Continue(())
+        };
+        if self.queued_entries.iter().rev().try_for_each(&mut visit).is_continue() {
+            self.visit_stored_entries(u64::MAX, |entry| visit(&entry))?;
+        }
+        Ok(match acceptances.into_iter().nth_back(pending_entries.entry_count.get() as usize - 1) {
+            Some((sequence, Some(it))) if pending_entries.has_last_checksum(it.checksum) => Some(sequence),
+            _ => None,
+        })
+    }
+
+    /// Returns the committed issues of `line` before `window` that awaited their verdict when the sheet was opened, oldest
+    /// first. Their goods may have been handed over after the count.
+    pub(super) fn list_awaited_issues(
+        &self,
+        line: &Line,
+        window: &Window,
+    ) -> Result<Vec<PastEntry>, PrepareError<H::Error>> {
+        let (Some(first_sequence), mut issues) = (window.first_awaited_sequence, Vec::new()) else {
+            return Ok(Vec::new());
+        };
+        self.visit_history(window.end_sequence, |entry| {
+            if entry.sequence < first_sequence {
+                return ControlFlow::Break(());
+            }
+            if entry.iter_movements(line).any(|it| it.kind == MovementKind::Issue && !it.is_reversal) {
+                issues.push(entry);
+            }
+            ControlFlow::Continue(())
+        })?;
+        issues.reverse();
+        Ok(issues)
+    }
+}
