@@ -3,7 +3,7 @@
 use rand::Rng;
 use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN, PairKey};
 use slotledger_consensus::schedule::Duty;
-use slotledger_consensus::statement::get_batch_message;
+use slotledger_consensus::statement::{BatchScope, get_batch_message};
 use slotledger_consensus::wire::{
     Frame, HashPrefix, Report, SizeClass, UNSCHEDULED_BATCH_HEADER_BYTES, UnscheduledBatch,
 };
@@ -32,7 +32,12 @@ pub fn create_unscheduled_batch(context: &Context, report: Report, quantity: u64
     let max_bytes = context.node.timing().get_owner_body_bytes() - UNSCHEDULED_BATCH_HEADER_BYTES;
     let (first_sequence, (_, rows)) =
         (ledger.get_next_sequence(context.index), RowModel::new().encode_prefix(&batch.entries, max_bytes));
-    let signature = context.coalition.sign(&get_batch_message(&ledger.chain_id(), &batch, first_sequence, None));
+    let signature = context.coalition.sign(&get_batch_message(
+        &ledger.chain_id(),
+        &batch,
+        first_sequence,
+        BatchScope::new(ledger, false),
+    ));
     Frame::UnscheduledBatch(report, UnscheduledBatch { sequence: first_sequence as u8, signature, rows })
 }
 
@@ -78,7 +83,7 @@ impl BatchSource {
                 view.get_model(parent.height() + 1)?.encode_prefix(&batch.entries, size.to_bytes());
             batch.entries.truncate(entry_count);
             let first_sequence = parent.get_next_sequence(depot);
-            let message = get_batch_message(&parent.chain_id(), &batch, first_sequence, Some(parent.block_hash()));
+            let message = get_batch_message(&parent.chain_id(), &batch, first_sequence, BatchScope::new(parent, true));
             let envelope =
                 Envelope { signature: is_signed.then(|| context.coalition.sign(&message)), follows_parent: true, rows };
             self.pair_key.take_if(|(peer, _)| *peer != leader);

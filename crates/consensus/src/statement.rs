@@ -4,7 +4,7 @@
 
 use serde::Serialize;
 use slotledger_crypto::{Digest, NodeSet};
-use slotledger_ledger::{Batch, Block};
+use slotledger_ledger::{Batch, Block, Date, EncodedEntry, Ledger};
 use slotledger_link::GridTime;
 use slotledger_voting::Round;
 
@@ -50,17 +50,47 @@ pub fn get_renew_message(chain_id: &Digest, block_hash: &Digest, lease: &Lease) 
     [build_message("2/renew", chain_id, block_hash), encode_lease(lease)].concat()
 }
 
-/// "These are my entries, from `first_sequence` on." With `parent_hash`, only for a child of that block.
-pub fn get_batch_message(
-    chain_id: &Digest,
-    batch: &Batch,
-    first_sequence: u64,
-    parent_hash: Option<Digest>,
-) -> Vec<u8> {
+/// The blocks for which a batch's signature is valid (rule B1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchScope {
+    /// The children of the block with this hash.
+    Parent(Digest),
+    /// The blocks with this date. If the batch has no dated entry, all blocks.
+    Date(Date),
+    /// All blocks, as in a lock that release 0.1 stored.
+    Released,
+}
+
+impl BatchScope {
+    /// Returns the scope of a batch after `parent`, which covers the parent's hash if `is_bound`.
+    pub fn new(parent: &Ledger, is_bound: bool) -> Self {
+        if is_bound { Self::Parent(parent.block_hash()) } else { Self::Date(parent.get_next_block_date()) }
+    }
+
+    /// Returns whether the signature on `batch` is valid in a child of `parent`.
+    pub fn includes_child(self, parent: &Ledger, batch: &Batch) -> bool {
+        match self {
+            Self::Parent(parent_hash) => parent_hash == parent.block_hash(),
+            Self::Date(date) => !has_dated_entry(batch) || date == parent.get_next_block_date(),
+            Self::Released => true,
+        }
+    }
+}
+
+fn has_dated_entry(batch: &Batch) -> bool {
+    batch.entries.iter().any(EncodedEntry::is_dated)
+}
+
+/// "These are my entries, from `first_sequence` on, for a block in `scope`."
+pub fn get_batch_message(chain_id: &Digest, batch: &Batch, first_sequence: u64, scope: BatchScope) -> Vec<u8> {
     let entries: Vec<_> = batch.entries.iter().map(|entry| entry.as_bytes()).collect();
-    match parent_hash {
-        None => build_message("1/batch", chain_id, (batch.depot, first_sequence, entries)),
-        Some(parent_hash) => build_message("2/batch", chain_id, (batch.depot, first_sequence, entries, parent_hash)),
+    let content = (batch.depot, first_sequence, entries);
+    match scope {
+        BatchScope::Parent(parent_hash) => build_message("2/batch", chain_id, (content, parent_hash)),
+        BatchScope::Date(date) if has_dated_entry(batch) => {
+            build_message("4/batch", chain_id, (content, date.to_epoch_days()))
+        }
+        BatchScope::Date(_) | BatchScope::Released => build_message("1/batch", chain_id, content),
     }
 }
 

@@ -10,7 +10,9 @@ mod pending_queue;
 mod recovery;
 mod status;
 
-use slotledger_ledger::{EncodedEntry, Ledger};
+use std::ops::RangeInclusive;
+
+use slotledger_ledger::{Date, EncodedEntry, Ledger};
 
 pub use api::*;
 pub use checkpoint::*;
@@ -42,8 +44,9 @@ pub trait Core: Send {
     /// Delivers the result of a [`Job`] that this core emitted.
     fn handle_computed(&mut self, now_us: i64, result: JobResult);
 
-    /// Replaces the hold on pending entries.
-    fn set_hold(&mut self, now_us: i64, hold: Option<Hold>);
+    /// Replaces the hold on pending entries. The core authenticates a dated entry only for a block whose date is one of
+    /// `reviewed_dates`, for which the caller has chosen `hold`.
+    fn set_hold(&mut self, now_us: i64, hold: Option<Hold>, reviewed_dates: RangeInclusive<Date>);
 
     /// Returns the next request to the driver.
     fn poll_output(&mut self) -> Option<Output>;

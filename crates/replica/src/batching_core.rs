@@ -1,7 +1,7 @@
 //! A core whose writes are collected into batches.
 
-use slotledger_core_api::{Core, Event, Hold, Job, Output, SubmitError, Ticket, Write};
-use slotledger_ledger::{Committee, Date};
+use slotledger_core_api::{Core, Event, Job, Output, SubmitError, Ticket, Write};
+use slotledger_ledger::Committee;
 
 use crate::batch::WriteBatch;
 use crate::calendar::Review;
@@ -24,15 +24,13 @@ pub struct BatchingCore<C> {
     /// The committee after the last write.
     committee: Committee,
     batch: WriteBatch,
-    /// The [`Review::max_date`] of the last review, and the time of that, until the ledger passes it.
-    date_limit: Option<(Date, i64)>,
 }
 
 impl<C: Core> BatchingCore<C> {
     /// Wraps a `core` that has just booted. `abandoned_tickets` is from [`BootState`](crate::BootState).
     pub fn new(core: C, abandoned_tickets: Vec<Ticket>) -> Self {
         let committee = core.ledger().committee().clone();
-        Self { core, committee, batch: WriteBatch { abandoned_tickets, ..WriteBatch::default() }, date_limit: None }
+        Self { core, committee, batch: WriteBatch { abandoned_tickets, ..WriteBatch::default() } }
     }
 
     /// Queues `submission` for the disk, unless it is pending and the core refuses its entry.
@@ -46,17 +44,7 @@ impl<C: Core> BatchingCore<C> {
 
     /// Passes the result of [`Replica::review_state`](crate::Replica::review_state) to the core.
     pub fn apply_review(&mut self, now_us: i64, review: Review) {
-        self.core.set_hold(now_us, review.hold);
-        self.date_limit = Some((review.max_date, now_us));
-        self.enforce_date_limit();
-    }
-
-    /// Holds every entry once the ledger has a date that the last review did not expect. A node that catches up would
-    /// otherwise send its queue under that date before the next review.
-    fn enforce_date_limit(&mut self) {
-        if let Some((_, review_us)) = self.date_limit.take_if(|(max_date, _)| self.core.ledger().date() > *max_date) {
-            self.core.set_hold(review_us, Some(Hold { first_ticket: 0, date_report: None }));
-        }
+        self.core.set_hold(now_us, review.hold, review.reviewed_dates);
     }
 
     /// Returns the core's next request that is not a write.
@@ -67,7 +55,6 @@ impl<C: Core> BatchingCore<C> {
                 Output::Compute(job) => return Some(Action::Compute(job)),
                 Output::Write { id, write } => {
                     self.follow_committee(&write);
-                    self.enforce_date_limit();
                     self.batch.push_write(id, write);
                 }
                 Output::Event(event) => {

@@ -10,13 +10,15 @@ use slotledger_ledger::{
 
 use crate::simulation::{Simulation, create_officer_key};
 
-/// What the officers want. Each change but `SetWeight` rotates the link key.
+/// What the officers want. Each change but `SetWeight` and `AdvanceDate` rotates the link key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
     /// Replace only the link key.
     RotateLinkKey,
     /// Give this depot weight 2.
     SetWeight(NodeIndex),
+    /// Set the date to this many days after the first.
+    AdvanceDate(u16),
     /// Replace this depot's signing key, and then restart its node with the new one.
     ReplaceKey(NodeIndex),
     /// Suspend this depot.
@@ -97,6 +99,7 @@ fn sign_change(simulation: &mut Simulation, ledger: &Ledger, change: Change) -> 
     let operation = match change {
         Change::RotateLinkKey => Operation::RotateLinkKey { rotation: seal_key(committee.clone()) },
         Change::SetWeight(depot) => Operation::SetWeight { depot, weight: 2 },
+        Change::AdvanceDate(day_count) => Operation::SetDate(ledger.start_date().add_days(day_count)),
         Change::ReplaceKey(depot) => {
             let key = ProvenKey::new(&new_key);
             replacement = Some((depot, new_key));

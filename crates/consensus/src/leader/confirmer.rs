@@ -9,6 +9,7 @@ use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme, Signature};
 
 use crate::batch::{BatchSignature, Envelope, OfferedBatch, PairKey};
 use crate::chain::Candidate;
+use crate::statement::BatchScope;
 use crate::wire::{ConfirmationRequest, Votes, get_hash_prefix};
 
 #[derive(Default)]
@@ -36,7 +37,7 @@ impl Confirmer {
         let Candidate { parent, block, .. } = &**self.block.as_ref()?;
         let first_sequence = parent.get_next_sequence(depot);
         let signature = Envelope::open(data, true, key, first_sequence)?.signature?;
-        let signature = Some(BatchSignature { signature, parent_hash: Some(parent.block_hash()) });
+        let signature = Some(BatchSignature { signature, scope: BatchScope::Parent(parent.block_hash()) });
         let offer = OfferedBatch { batch: block.find_batch(depot)?.clone(), first_sequence, signature };
         self.answered_depots.insert(depot).then_some(offer)
     }
@@ -44,7 +45,7 @@ impl Confirmer {
     /// Keeps the verified signature of `offer` if it confirms a batch of the block. Returns whether it does.
     pub fn add_offer(&mut self, offer: &OfferedBatch) -> bool {
         let signature = self.block.as_ref().zip(offer.signature).filter(|(candidate, signature)| {
-            signature.parent_hash == Some(candidate.parent.block_hash())
+            signature.scope == BatchScope::Parent(candidate.parent.block_hash())
                 && offer.continues(&candidate.parent)
                 && candidate.block.find_batch(offer.batch.depot) == Some(&offer.batch)
         });

@@ -13,11 +13,11 @@ use crate::batch::{Envelope, OfferedBatch};
 use crate::chain::{Candidate, Chain};
 use crate::schedule::Schedule;
 use crate::signer::Signer;
-use crate::statement::get_batch_message;
+use crate::statement::{BatchScope, get_batch_message};
 use crate::wire::{HashPrefix, Plan, SizeClass, UNSCHEDULED_BATCH_HEADER_BYTES, UnscheduledBatch};
 
-/// The first sequence number of an unscheduled batch, and its parent's hash if that is not committed.
-type UnscheduledKey = (u64, Option<Digest>);
+/// The first sequence number of an unscheduled batch, and the scope of its signature.
+type UnscheduledKey = (u64, BatchScope);
 
 /// Identifies a grant and how this depot answers it. A repeated grant gets the same bytes, so that chunks add up.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,7 +26,7 @@ pub struct BatchKey {
     parent: HashPrefix,
     size: SizeClass,
     is_signed: bool,
-    follows_parent: bool,
+    scope: BatchScope,
     is_empty: bool,
 }
 
@@ -55,7 +55,7 @@ impl SealContext<'_> {
         leader: NodeIndex,
         offer: OfferedBatch,
         is_signed: bool,
-        parent_hash: Option<Digest>,
+        scope: BatchScope,
         rows: Vec<u8>,
     ) -> impl FnOnce() -> Vec<u8> + use<> {
         let (chain_id, leader_key) =
@@ -63,16 +63,17 @@ impl SealContext<'_> {
         let (signer, pair_key) = (self.signer.clone(), self.pair_keys.find_key(leader).copied());
         move || {
             let signature = is_signed
-                .then(|| signer.sign(&get_batch_message(&chain_id, &offer.batch, offer.first_sequence, parent_hash)));
+                .then(|| signer.sign(&get_batch_message(&chain_id, &offer.batch, offer.first_sequence, scope)));
             let pair_key = pair_key.unwrap_or_else(|| signer.derive_pair_key(&leader_key));
-            Envelope { signature, follows_parent: parent_hash.is_some(), rows }.seal(&pair_key, offer.first_sequence)
+            Envelope { signature, follows_parent: matches!(scope, BatchScope::Parent(_)), rows }
+                .seal(&pair_key, offer.first_sequence)
         }
     }
 
     /// Returns what the signature of an unscheduled batch after `parent` covers.
     fn get_unscheduled_key(&self, parent: &Ledger) -> UnscheduledKey {
         let is_committed = parent.height() == self.chain.height();
-        (parent.get_next_sequence(self.signer.index), (!is_committed).then(|| parent.block_hash()))
+        (parent.get_next_sequence(self.signer.index), BatchScope::new(parent, !is_committed))
     }
 
     /// Returns the job that signs an unscheduled batch after `parent`, for a frame body of `body_bytes`.
@@ -83,8 +84,10 @@ impl SealContext<'_> {
     ) -> Option<impl FnOnce() -> Sealed + use<>> {
         let (key, max_bytes) = (self.get_unscheduled_key(parent), body_bytes - UNSCHEDULED_BATCH_HEADER_BYTES);
         let (offer, rows) = match key.1 {
-            Some(_) => self.mempool.create_offer(parent, self.chain.view().get_model(parent.height() + 1)?, max_bytes),
-            None => self.mempool.create_offer(parent, &RowModel::new(), max_bytes),
+            BatchScope::Parent(_) => {
+                self.mempool.create_offer(parent, self.chain.view().get_model(parent.height() + 1)?, max_bytes)
+            }
+            _ => self.mempool.create_offer(parent, &RowModel::new(), max_bytes),
         }?;
         let (signer, chain_id) = (self.signer.clone(), parent.chain_id());
         Some(move || {
@@ -122,22 +125,22 @@ impl Sealer {
             }
             None => return None,
         };
-        let (leader, is_empty) = (plan.leader, offer.is_none());
-        let key = BatchKey { leader, parent: grants.parent, size, is_signed, follows_parent, is_empty };
+        let (leader, scope, is_empty) = (plan.leader, BatchScope::new(base, follows_parent), offer.is_none());
+        let key = BatchKey { leader, parent: grants.parent, size, is_signed, scope, is_empty };
         if self.batch.as_ref().is_some_and(|(known, _)| *known == key) {
             return None;
         }
-        let (first_sequence, parent_hash) = (base.get_next_sequence(index), follows_parent.then(|| base.block_hash()));
+        let first_sequence = base.get_next_sequence(index);
         let (offer, rows) = offer.unwrap_or_else(|| {
             let batch = Batch { depot: index, entries: Vec::new() };
             (OfferedBatch { batch, first_sequence, signature: None }, Vec::new())
         });
-        if let Some(parent_hash) = parent_hash.filter(|_| !is_signed) {
+        if !is_signed {
             self.unsigned_offers.truncate(1);
-            self.unsigned_offers.push_front((parent_hash, offer.clone()));
+            self.unsigned_offers.push_front((base.block_hash(), offer.clone()));
         }
         self.batch = Some((key, None));
-        let seal = context.create_seal_job(leader, offer, is_signed, parent_hash, rows);
+        let seal = context.create_seal_job(leader, offer, is_signed, scope, rows);
         Some(move || Sealed::Batch(key, seal()))
     }
 
@@ -167,7 +170,7 @@ impl Sealer {
             is_own.then(|| (parent.block_hash(), offer))
         });
         let ((parent_hash, offer), key) = (proposed.or(sent)?, (plan.leader, request.parent));
-        let seal = context.create_seal_job(plan.leader, offer, true, Some(parent_hash), Vec::new());
+        let seal = context.create_seal_job(plan.leader, offer, true, BatchScope::Parent(parent_hash), Vec::new());
         Some(move || Sealed::Confirmation(key, seal()))
     }
 

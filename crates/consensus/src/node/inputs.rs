@@ -1,7 +1,9 @@
 //! The entry points through which a driver runs the node.
 
-use slotledger_core_api::{Core, JobResult, Output, Status, SubmitError, Ticket, Write, WriteId};
-use slotledger_ledger::{EncodedEntry, Ledger};
+use std::ops::RangeInclusive;
+
+use slotledger_core_api::{Core, Hold, JobResult, Output, Status, SubmitError, Ticket, Write, WriteId};
+use slotledger_ledger::{Date, EncodedEntry, Ledger};
 use slotledger_link::LocalTime;
 
 use super::jobs::Computed;
@@ -98,8 +100,8 @@ impl Core for Node {
         }
     }
 
-    fn set_hold(&mut self, now_us: i64, hold: Option<slotledger_core_api::Hold>) {
-        if self.mempool.set_hold(hold, LocalTime(now_us)) {
+    fn set_hold(&mut self, now_us: i64, hold: Option<Hold>, reviewed_dates: RangeInclusive<Date>) {
+        if self.mempool.set_hold(hold, reviewed_dates, LocalTime(now_us)) {
             self.sealer.discard_batches();
         }
     }

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use slotledger_crypto::{Aggregate, Digest, NodeSet, Scheme};
+use slotledger_crypto::{Aggregate, Digest, NodeIndex, NodeSet, Scheme};
 use slotledger_ledger::{BlockError, Certificate, Ledger, get_chained_finalize_message, get_finalize_message};
 use slotledger_voting::Round;
 
 use super::block_size::{BlockCapacity, MAX_BLOCK_BYTES, count_entry_bytes};
 use crate::chain::{AttestedBlock, Candidate, ChainView};
 use crate::statement::{
-    compute_commitment, get_batch_message, get_notarize_message, get_released_notarize_message, get_renew_message,
+    BatchScope, compute_commitment, get_batch_message, get_notarize_message, get_released_notarize_message,
+    get_renew_message,
 };
 use crate::wire::{Attestation, Body, Lease, Motion, ObjectId, Origin, Proposal, Rows, Votes, encode};
 
@@ -115,18 +116,15 @@ fn verify_batches(
     scheme: &Scheme,
     candidate: &Candidate,
     signatures: Option<Votes>,
-    bound_signers: &NodeSet,
+    get_scope: impl Fn(NodeIndex) -> BatchScope,
 ) -> Result<NodeSet, ProposalError> {
     let Candidate { parent, block, .. } = candidate;
     let depots: NodeSet = block.batches.iter().map(|batch| batch.depot).collect();
     let Some(Votes(Aggregate { signers, signature })) = signatures else { return Ok(depots) };
     let messages: Vec<_> = (block.batches.iter().filter(|batch| signers.contains(batch.depot)))
         .map(|batch| {
-            let parent_hash = bound_signers.contains(batch.depot).then(|| parent.block_hash());
-            (
-                batch.depot,
-                get_batch_message(&parent.chain_id(), batch, parent.get_next_sequence(batch.depot), parent_hash),
-            )
+            let scope = get_scope(batch.depot);
+            (batch.depot, get_batch_message(&parent.chain_id(), batch, parent.get_next_sequence(batch.depot), scope))
         })
         .collect();
     let public_keys = parent.committee().public_keys();
@@ -150,7 +148,7 @@ impl AttestedBlock {
             Origin::Released { round, needs_owners, signatures } => {
                 // These votes cover neither the required depots nor a lease.
                 let required = match needs_owners {
-                    true => verify_batches(scheme, &self.candidate, signatures, &NodeSet::new())?,
+                    true => verify_batches(scheme, &self.candidate, signatures, |_| BatchScope::Released)?,
                     false => NodeSet::new(),
                 };
                 if (required, Lease::default()) != (self.attestation.required, self.attestation.lease) {
@@ -159,10 +157,9 @@ impl AttestedBlock {
                 get_released_notarize_message(&chain_id, block.height, round, &self.candidate.hash(), needs_owners)
             }
         };
-        let confirmations = self.attestation.confirmations;
-        let confirmers = confirmations.map(|votes| votes.0.signers).unwrap_or_default();
+        let (confirmations, scope) = (self.attestation.confirmations, BatchScope::Parent(parent.block_hash()));
         let is_valid = verify_quorum(scheme, parent, &message, &self.attestation.votes)
-            && verify_batches(scheme, &self.candidate, confirmations, &confirmers).is_ok();
+            && verify_batches(scheme, &self.candidate, confirmations, |_| scope).is_ok();
         is_valid.then_some(self).ok_or(ProposalError::Attestation)
     }
 
@@ -202,7 +199,8 @@ fn execute_body(
     body: &Body,
 ) -> Result<(Arc<Candidate>, NodeSet), ProposalError> {
     let candidate = execute_rows(view, parent, &body.rows)?;
-    let required = verify_batches(scheme, &candidate, body.signatures, &body.bound_signers)?;
+    let get_scope = |depot| BatchScope::new(parent, body.bound_signers.contains(depot));
+    let required = verify_batches(scheme, &candidate, body.signatures, get_scope)?;
     Ok((candidate, required))
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN};
 use slotledger_consensus::chain::Candidate;
-use slotledger_consensus::statement::get_batch_message;
+use slotledger_consensus::statement::{BatchScope, get_batch_message};
 use slotledger_consensus::wire::*;
 use slotledger_core_api::{Core, SubmitError};
 use slotledger_crypto::NodeSet;
@@ -70,25 +70,28 @@ fn an_amendment_omits_the_batches_of_depots_that_did_not_vote() {
 }
 
 #[test]
-fn a_signed_batch_needs_its_depots_signature_for_its_sequence_and_parent() {
+fn a_signed_batch_needs_its_depots_signature_for_its_sequence_and_scope() {
     let mut script = Script::new();
     let ledger = script.get_ledger();
     let block = Script::execute_batch(&ledger, 2, vec![create_issue(1)]);
     let signers: NodeSet = [2].into_iter().collect();
-    for (signer, sequence, parent_hash, is_bound, expected) in [
-        (LEADER, 0, None, false, INELIGIBLE),
-        (2, 1, None, false, INELIGIBLE),
-        (2, 0, Some([9; 32]), true, INELIGIBLE),
-        (2, 0, Some([9; 32]), false, INELIGIBLE),
-        (2, 0, Some(ledger.block_hash()), true, Ok(())),
-        (2, 0, None, false, Ok(())),
+    let (today, tomorrow) = (BatchScope::Date(ledger.date()), BatchScope::Date(ledger.date().add_days(1)));
+    for (signer, sequence, scope, is_bound, expected) in [
+        (LEADER, 0, today, false, INELIGIBLE),
+        (2, 1, today, false, INELIGIBLE),
+        (2, 0, tomorrow, false, INELIGIBLE),
+        (2, 0, BatchScope::Released, false, INELIGIBLE),
+        (2, 0, BatchScope::Parent([9; 32]), true, INELIGIBLE),
+        (2, 0, BatchScope::Parent([9; 32]), false, INELIGIBLE),
+        (2, 0, BatchScope::Parent(ledger.block_hash()), true, Ok(())),
+        (2, 0, today, false, Ok(())),
     ] {
-        let message = get_batch_message(&ledger.chain_id(), &block.block.batches[0], sequence, parent_hash);
+        let message = get_batch_message(&ledger.chain_id(), &block.block.batches[0], sequence, scope);
         let mut votes = script.sign_aggregate(&[signer], &message);
         votes.signers = signers;
         let bound_signers = if is_bound { signers } else { NodeSet::new() };
         let body = Body { signatures: Some(Votes(votes)), bound_signers, ..script.create_body(&block) };
-        assert_eq!(script.poll_motion(Motion::Notarize(1, body)), expected, "{signer} {sequence} {parent_hash:?}");
+        assert_eq!(script.poll_motion(Motion::Notarize(1, body)), expected, "{signer} {sequence} {scope:?}");
     }
 }
 
@@ -115,9 +118,12 @@ fn a_signature_after_uncommitted_entries_covers_the_parent() {
     let pair_key = create_key(LEADER).derive_shared_secret(&create_key(TARGET).public_key(), PAIR_KEY_DOMAIN);
     let envelope = Envelope::open(chunk.unwrap(), true, &pair_key, 2).unwrap();
     let batch = Batch { depot: TARGET, entries: vec![create_issue(2)] };
-    let message = get_batch_message(&parent.ledger.chain_id(), &batch, 2, Some(parent.hash()));
+    let message = get_batch_message(&parent.ledger.chain_id(), &batch, 2, BatchScope::Parent(parent.hash()));
     assert_eq!(envelope.signature, Some(script.sign_message(TARGET, &message)));
-    assert_ne!(message, get_batch_message(&parent.ledger.chain_id(), &batch, 2, None));
+    assert_ne!(
+        message,
+        get_batch_message(&parent.ledger.chain_id(), &batch, 2, BatchScope::new(&parent.ledger, false))
+    );
 }
 
 #[test]

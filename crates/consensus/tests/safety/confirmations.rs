@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN};
 use slotledger_consensus::chain::Candidate;
-use slotledger_consensus::statement::get_batch_message;
+use slotledger_consensus::statement::{BatchScope, get_batch_message};
 use slotledger_consensus::wire::*;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::{Batch, Ledger};
@@ -13,7 +13,7 @@ use crate::harness::{LEADER, Script, TARGET, create_issue, create_key};
 
 /// Returns the message by which the depot of `batch` confirms it as part of a child of `parent`.
 fn get_confirmation_message(parent: &Ledger, batch: &Batch) -> Vec<u8> {
-    get_batch_message(&parent.chain_id(), batch, parent.get_next_sequence(batch.depot), Some(parent.block_hash()))
+    get_batch_message(&parent.chain_id(), batch, parent.get_next_sequence(batch.depot), BatchScope::new(parent, true))
 }
 
 /// Returns the signature of `signer` on `message` as a confirmation by `depot`.
@@ -45,7 +45,7 @@ impl IncompleteBlock {
 
     fn list_invalid_confirmations(&self) -> Vec<(&'static str, Option<Votes>)> {
         let (parent, batch) = (&self.block.parent, &self.block.block.batches[0]);
-        let (chain_id, parent_hash) = (parent.chain_id(), Some(parent.block_hash()));
+        let chain_id = parent.chain_id();
         let message = get_confirmation_message(parent, batch);
         let other_batch = Batch { depot: LEADER, entries: vec![create_issue(9)] };
         let other_depot_message = get_confirmation_message(parent, &Batch { depot: 2, ..batch.clone() });
@@ -53,9 +53,9 @@ impl IncompleteBlock {
             ("forged", 2, LEADER, message.clone()),
             ("other depot", 2, 2, message),
             ("other depot's batch", 2, 2, other_depot_message),
-            ("other parent", LEADER, LEADER, get_batch_message(&chain_id, batch, 0, Some([9; 32]))),
-            ("no parent", LEADER, LEADER, get_batch_message(&chain_id, batch, 0, None)),
-            ("other sequence", LEADER, LEADER, get_batch_message(&chain_id, batch, 1, parent_hash)),
+            ("other parent", LEADER, LEADER, get_batch_message(&chain_id, batch, 0, BatchScope::Parent([9; 32]))),
+            ("no parent", LEADER, LEADER, get_batch_message(&chain_id, batch, 0, BatchScope::new(parent, false))),
+            ("other sequence", LEADER, LEADER, get_batch_message(&chain_id, batch, 1, BatchScope::new(parent, true))),
             ("other entries", LEADER, LEADER, get_confirmation_message(parent, &other_batch)),
         ];
         let sign_case = |(name, signer, depot, message): (_, _, _, Vec<u8>)| {

@@ -1,7 +1,7 @@
 //! Each signature that the node relies on is verified.
 
 use slotledger_consensus::leader::HonestPolicy;
-use slotledger_consensus::statement::{get_batch_message, get_renew_message};
+use slotledger_consensus::statement::{BatchScope, get_batch_message, get_renew_message};
 use slotledger_consensus::wire::*;
 use slotledger_crypto::NodeSet;
 use slotledger_ledger::Batch;
@@ -157,7 +157,10 @@ fn a_leader_proposes_only_validly_signed_unscheduled_batches() {
     let term = script.host.node.leadership().tenure().unwrap();
     let [forged, genuine] = [2, 3].map(|depot| Batch { depot, entries: vec![create_issue(1)] });
     for batch in [&forged, &genuine] {
-        let signature = script.sign_message(3, &get_batch_message(&script.get_ledger().chain_id(), batch, 0, None));
+        let signature = script.sign_message(
+            3,
+            &get_batch_message(&script.get_ledger().chain_id(), batch, 0, BatchScope::new(&script.get_ledger(), false)),
+        );
         let unscheduled_batch =
             UnscheduledBatch { sequence: 0, signature, rows: RowModel::new().encode(&batch.entries) };
         script.host.deliver_as_owner(batch.depot, &Frame::UnscheduledBatch(Report::default(), unscheduled_batch));

@@ -26,7 +26,23 @@ pub struct DateStatus {
     pub elapsed_depots: BTreeSet<NodeIndex>,
 }
 
+impl EncodedEntry {
+    /// Returns the report of a depot whose own date is `date`, or that has no source of the date.
+    pub fn from_own_date(date: Option<Date>) -> Self {
+        let entry = date.map_or(Entry::DateAbstention, |date| Entry::Calendar { date });
+        entry.encode().expect("every date report is valid")
+    }
+}
+
 impl Ledger {
+    /// Returns the date under which the dated entries of the next block execute, whatever else that block holds.
+    ///
+    /// It differs from [`Ledger::date`] only if the last block has deferred a change. Before rule version 4, the next
+    /// block itself may still change it.
+    pub fn get_next_block_date(&self) -> Date {
+        if self.has_date_record() { self.create_executor().apply_deferred_date() } else { self.date() }
+    }
+
     /// Returns the reports. Before rule version 4 they are all of later dates, so no date is confirmed.
     pub fn get_date_status(&self) -> DateStatus {
         let record = self.state.get(()).unwrap_or_else(|| {
@@ -60,8 +76,7 @@ impl Ledger {
             Some(&report) => report != date,
             None => date != ledger_date || !is_confirmed && reports.values().any(|&report| report != ledger_date),
         };
-        let entry = date.map_or(Entry::DateAbstention, |date| Entry::Calendar { date });
-        is_due.then(|| entry.encode().expect("every date report is valid"))
+        is_due.then(|| EncodedEntry::from_own_date(date))
     }
 
     /// Returns the report that `depot` must submit once 24 hours have passed since the last change of the date.

@@ -7,9 +7,23 @@ use crate::{
 };
 
 impl Executor<'_> {
-    /// Counts the block's date reports before its other entries, so that the first block after an outage has the new
-    /// date. A restart may have changed the depot's clock, so a boot entry withdraws its report.
-    pub(super) fn record_date_reports(&mut self, block: &Block) {
+    /// Makes the change of the date that the parent block has deferred, and returns the resulting date.
+    pub(crate) fn apply_deferred_date(&mut self) -> Date {
+        let mut record = self.get_date_record();
+        if let Some(date) = record.deferred_date.take() {
+            self.change_date(&mut record, date, true);
+        }
+        self.advance_date(record);
+        self.globals.date
+    }
+
+    /// Determines the date of `block`, and counts its date reports.
+    ///
+    /// A depot authenticates its batch for the date that follows from the parent, so a block with a dated entry defers
+    /// every further change. A restart may have changed the depot's clock, so a boot entry withdraws its report.
+    pub(super) fn start_block_date(&mut self, block: &Block) {
+        self.apply_deferred_date();
+        self.is_date_fixed = block.iter_entries().any(|(_, entry)| entry.is_dated());
         let mut entries = block.iter_entries().filter(|(_, entry)| entry.affects_date()).peekable();
         if entries.peek().is_none() {
             return;
@@ -40,7 +54,9 @@ impl Executor<'_> {
         let members = self.committee.members();
         record.reports.retain(|&depot, _| members.contains(depot));
         record.elapsed_depots.retain(|&depot| members.contains(depot));
-        while let Some(date) = record.find_next_date(&self.committee, self.globals.date) {
+        while !self.is_date_fixed
+            && let Some(date) = record.find_next_date(&self.committee, self.globals.date)
+        {
             self.change_date(&mut record, date, false);
         }
         if record != self.get_date_record() {
@@ -66,7 +82,10 @@ impl Executor<'_> {
             let mut proposals = self.transaction.scan((0, 0)..=(u64::MAX, u32::MAX));
             proposals.try_for_each(|(_, ScheduledProposal(it))| it.check_reversible_on(date, &self.catalog))?;
         }
-        self.change_date(&mut record, date, true);
+        match self.is_date_fixed {
+            true => record.deferred_date = Some(date),
+            false => self.change_date(&mut record, date, true),
+        }
         self.advance_date(record);
         Ok(())
     }

@@ -93,6 +93,8 @@ pub(crate) struct Executor<'a> {
     depot_record: DepotRecord,
     /// Before rule version 4, the date that the depot has reported, if it is after the ledger's.
     reported_date: Date,
+    /// From rule version 4, whether the block has a dated entry, and so defers a change of the date to the next block.
+    is_date_fixed: bool,
     /// Under rule version 3, whether the executing entry has `ignore_later_counts`.
     ignores_later_counts: bool,
     /// From rule version 4, the facts of the executing entry.
@@ -185,6 +187,7 @@ impl<'a> Executor<'a> {
             depot: 0,
             depot_record: DepotRecord::default(),
             reported_date: Date::default(),
+            is_date_fixed: false,
             ignores_later_counts: false,
             document: Document::default(),
             is_restoring_setting: false,
@@ -213,7 +216,7 @@ impl<'a> Executor<'a> {
         self.collect_expired_households(entry_count);
         if !self.has_released_rules() {
             match self.has_version_4_rules() {
-                true => self.record_date_reports(block),
+                true => self.start_block_date(block),
                 false => self.record_legacy_date_reports(block),
             }
             self.apply_dated_operations();

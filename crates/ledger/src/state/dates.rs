@@ -23,6 +23,8 @@ pub(crate) struct DateRecord {
     pub elapsed_depots: BTreeSet<NodeIndex>,
     /// The number of one-day steps since the last forward jump.
     pub step_count: u16,
+    /// The date that officers set in the last block, if that block had to keep its date.
+    pub deferred_date: Option<Date>,
 }
 
 impl DateRecord {

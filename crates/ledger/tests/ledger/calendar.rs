@@ -159,3 +159,25 @@ fn utc_offset_is_part_of_the_genesis_and_of_the_state() {
     assert_eq!(stored_catalog.as_ref(), Ok(fixture.ledger.catalog()));
     assert_eq!(fixture.ledger.catalog().utc_offset.to_seconds(), -12_600);
 }
+
+#[test]
+fn block_with_a_dated_entry_defers_a_change_of_the_date_to_the_next_block() {
+    for is_set_by_officers in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.assert_applied(6, create_issue(1, 50));
+        let (date, issue) = (fixture.get_date(30), fixture.resolve_request(create_issue(1, 50)).decode());
+        let changes = match is_set_by_officers {
+            true => {
+                let proposal = fixture.sign_proposal(fixture.create_proposal(Operation::SetDate(date)), &[0, 2]);
+                let requests = proposal.to_requests().unwrap();
+                Vec::from_iter(requests.iter().map(|it| (0, fixture.ledger.resolve_request(it).unwrap().decode())))
+            }
+            false => Vec::from_iter((0..5).map(|depot| (depot, Entry::Calendar { date }))),
+        };
+        let execution = fixture.commit_entries(changes.into_iter().chain([(6, issue)]));
+        assert!(!execution.outcomes.last().unwrap().is_applied());
+        assert_eq!((fixture.get_day(), fixture.ledger.get_next_block_date()), (0, date));
+        fixture.assert_applied(6, create_issue(1, 50));
+        assert_eq!((fixture.get_day(), fixture.ledger.get_date_status().is_set_by_officers), (30, is_set_by_officers));
+    }
+}

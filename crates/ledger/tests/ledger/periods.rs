@@ -65,13 +65,15 @@ fn report_of_a_corrected_clock_no_longer_counts() {
 }
 
 #[test]
-fn reports_later_in_its_block_keep_an_issue_from_an_expired_lot() {
+fn reports_beside_an_issue_keep_the_next_block_from_an_expired_lot() {
     let mut fixture = Fixture::new();
     fixture.assert_applied(0, create_lot_receive("A", Some("2027-03-01")));
     let issue = fixture
         .resolve_request(json!({"kind": "issue", "item": "amoxicillin", "quantity": 1, "lot": "A", "household": 1}));
     let reports = (2..7).map(|depot| (depot, Entry::Calendar { date: parse_date("2027-03-02") }));
     let execution = fixture.commit_entries([(0, issue.decode())].into_iter().chain(reports));
+    assert_eq!((execution.outcomes[0].is_applied(), fixture.ledger.date()), (true, parse_date("2027-03-01")));
+    let execution = fixture.commit_entries([(0, issue.decode())]);
     assert_eq!(execution.outcomes[0].rejection().unwrap().code(), "expired_lot");
 }
 

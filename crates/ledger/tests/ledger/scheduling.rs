@@ -211,14 +211,15 @@ fn mistyped_past_date_ends_no_suspension() {
 }
 
 #[test]
-fn entries_after_a_new_date_in_its_block_follow_the_operations_that_it_makes_due() {
+fn first_entry_under_a_deferred_date_follows_the_operations_that_it_makes_due() {
     let mut fixture = create_fixture();
     fixture.schedule_operation(5, json!({"register_households": [{"card": 1, "size": 0}]}));
     let proposal = fixture.sign_proposal(fixture.create_proposal(Operation::SetDate(fixture.get_date(10))), &[0, 1]);
     let mut requests = proposal.to_requests().unwrap();
     requests.push(serde_json::from_value(create_issue(1, 1)).unwrap());
     let execution = fixture.commit_requests(0, &requests);
-    assert_eq!(execution.outcomes.last().unwrap().rejection().unwrap().code(), "suspended_card");
+    assert_eq!((execution.outcomes.last().unwrap().is_applied(), fixture.ledger.date()), (true, fixture.get_date(0)));
+    fixture.assert_rejected(0, create_issue(1, 1), "suspended_card");
 }
 
 #[test]

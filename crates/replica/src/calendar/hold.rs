@@ -1,5 +1,7 @@
 //! Keeps pending entries off the air while they depend on a doubtful date (rule D4).
 
+use std::ops::RangeInclusive;
+
 use slotledger_core_api::{Hold, Ticket};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, EncodedEntry, Ledger};
@@ -15,8 +17,8 @@ const MIN_HOLD_AGE_MS: u64 = 60_000;
 pub struct Review {
     /// The entries that must not go on air.
     pub hold: Option<Hold>,
-    /// The latest date of the ledger for which `hold` is valid. After it, every entry waits for the next review.
-    pub max_date: Date,
+    /// The dates of the ledger for which `hold` is valid. Under any other, every dated entry waits for the next review.
+    pub reviewed_dates: RangeInclusive<Date>,
     /// The depot's date, while the depot doubts the ledger's. It is for [`View::local_date`](crate::View::local_date).
     pub local_date: Option<Date>,
 }
@@ -63,6 +65,9 @@ impl Calendar {
         let possible_dates = (self.find_possible_dates(ledger, clock))
             .map(|dates| PossibleDates { may_lag: dates.may_lag && own_date.is_some(), ..dates });
         let is_ledger_ahead = own_date.is_some_and(|date| date < ledger.date());
+        let reviewed_dates = ledger.date()..=own_date.map_or(Date::MAX, |date| self.get_max_date(ledger, date, clock));
+        // The core sends no dated entry under such a date, and only a hold lets a report overtake those.
+        let is_next_date_unreviewed = !reviewed_dates.contains(&ledger.get_next_block_date());
         let must_wait = |pending: &&PendingEntry| {
             let is_overdue = pending.ticket <= self.overdue_ticket
                 || clock.unix_ms.abs_diff(pending.submitted_unix_ms) >= MIN_HOLD_AGE_MS;
@@ -70,15 +75,14 @@ impl Calendar {
             // every depot refuse the block that has them.
             possible_dates.is_some_and(|dates| {
                 (is_overdue || is_ledger_ahead || dates.may_lag) && dates.affects_entry(ledger, depot, &pending.entry)
-            })
+            }) || is_next_date_unreviewed && pending.entry.is_dated()
         };
         let hold = pending_entries
             .iter()
             .find(must_wait)
             .map(|it| Hold { first_ticket: it.ticket, date_report: report.take() });
         self.is_queue_held = hold.is_some() && is_running;
-        let max_date = own_date.map_or(Date::MAX, |date| self.get_max_date(ledger, date, clock));
-        (Review { hold, max_date, local_date: possible_dates.and(own_date) }, report)
+        (Review { hold, reviewed_dates, local_date: possible_dates.and(own_date) }, report)
     }
 
     /// Returns the ledger's date or `own_date`, or the next day if other depots may be about to pass midnight.

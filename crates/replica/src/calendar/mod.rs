@@ -58,6 +58,8 @@ pub struct Calendar {
     /// Whether a review has had no doubt, or a lasting one.
     has_started: bool,
     last_change: Option<DateChange>,
+    /// The ledger's height at the last review.
+    reviewed_height: u64,
     /// The last ticket that was pending while the ledger did not run.
     overdue_ticket: Ticket,
     /// Whether a new entry would wait behind a hold while the ledger runs, and so might be late.
@@ -130,12 +132,16 @@ impl Calendar {
     }
 
     /// Returns the report that `depot` must submit after the last review.
-    fn create_report(&self, ledger: &Ledger, depot: NodeIndex, now_us: i64) -> Option<EncodedEntry> {
+    fn create_report(&mut self, ledger: &Ledger, depot: NodeIndex, now_us: i64) -> Option<EncodedEntry> {
         // A depot whose date is not after the ledger's would only keep a wrong date ahead.
         let has_day_elapsed = self.last_change.is_some_and(|change| now_us - change.seen_us >= ELAPSED_DAY_US)
             && self.own_date.is_none_or(|date| date > ledger.date());
         let create_elapsed_day_report = || has_day_elapsed.then(|| ledger.create_elapsed_day_report(depot))?;
-        ledger.create_date_report(depot, self.own_date).or_else(create_elapsed_day_report)
+        // A deferred change of the date needs one more block, which an idle ledger would not commit.
+        let is_idle = std::mem::replace(&mut self.reviewed_height, ledger.height()) == ledger.height();
+        let needs_block = is_idle && ledger.get_next_block_date() != ledger.date();
+        (ledger.create_date_report(depot, self.own_date).or_else(create_elapsed_day_report))
+            .or_else(|| needs_block.then(|| EncodedEntry::from_own_date(self.own_date)))
     }
 
     /// Returns the depot's date `offset_us` after `clock`.

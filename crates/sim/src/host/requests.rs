@@ -45,8 +45,8 @@ impl Host {
     }
 
     fn read_clock(&self, world: &World) -> HostClock {
-        let day = i64::from(world.genesis_ledger.date().to_epoch_days()) + self.clock_error_days;
-        let unix_ms = (day * 86_400_000 + world.now_us / 1000).max(0) as u64;
+        let day = i64::from(world.genesis_ledger.date().to_epoch_days());
+        let unix_ms = (day * 86_400_000 + self.clock_error_ms + world.now_us / 1000).max(0) as u64;
         HostClock { unix_ms, monotonic_us: world.get_local_us(self.index), is_continuous: true }
     }
 

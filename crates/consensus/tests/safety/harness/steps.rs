@@ -7,7 +7,7 @@ use slotledger_consensus::dissemination::erasure::Encoder;
 use slotledger_consensus::election::lottery::LOTTERY_SLOTS;
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::{
-    compute_commitment, get_batch_message, get_notarize_message, get_plan_message, get_renew_message,
+    BatchScope, compute_commitment, get_batch_message, get_notarize_message, get_plan_message, get_renew_message,
     get_ticket_message,
 };
 use slotledger_consensus::wire::*;
@@ -153,7 +153,12 @@ impl Script {
         let Some(Frame::UnscheduledBatch(_, unscheduled_batch)) = self.host.frames.pop() else { unreachable!() };
         let (ledger, entries) = (self.get_ledger(), RowModel::new().decode(&unscheduled_batch.rows).unwrap());
         let batch = Batch { depot: TARGET, entries };
-        let message = get_batch_message(&ledger.chain_id(), &batch, ledger.get_next_sequence(TARGET), None);
+        let message = get_batch_message(
+            &ledger.chain_id(),
+            &batch,
+            ledger.get_next_sequence(TARGET),
+            BatchScope::new(&ledger, false),
+        );
         assert_eq!(unscheduled_batch.signature, self.sign_message(TARGET, &message));
         batch.entries
     }

@@ -164,7 +164,7 @@ fn depot_with_a_correct_clock_holds_its_queue_while_the_date_is_ahead_and_then_g
     valley.submit_request(0, create_ration("rice", 1), None).unwrap();
     assert_eq!(valley.run_for(10), [Outcome::Applied]);
     valley.submit_request(0, create_ration("rice", 1), None).unwrap();
-    assert_eq!(valley.hosts[0].review.as_ref().unwrap().max_date, get_date(0));
+    assert_eq!(valley.hosts[0].review.as_ref().unwrap().reviewed_dates, get_date(0)..=get_date(0));
     valley.hosts[2..].iter_mut().for_each(|host| host.error_ms = 40 * DAY_MS);
     valley.run_tick(|depot| depot > 0);
     assert_eq!((valley.run_for(60), valley.get_ledger_day(), valley.submit_ration(0, None)), (vec![], 40, "asks"));
