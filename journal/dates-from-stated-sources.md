@@ -49,5 +49,4 @@ so the model now counts that case as within the limit. The rows for version 3 us
 
 A node holds its queue as soon as it catches up to an unexpected date. That protects entries across a restart. It did not
 protect those of a running depot that was cut off while three of four devices moved the date: one committed on reconnection.
-The likely cause is that a signed batch names no date and goes on air before the node has caught up. Signing the parent's
-date into each batch would close that, but would invalidate every batch in flight at midnight. It remains a stated limit.
+The likely cause is that a signed batch names no date and goes on air before the node has caught up. [The next entry](dated-batches.md) closes that.
