@@ -44,6 +44,17 @@ clock that stood still gives a question.
 The time is taken at the commit, not at the acceptance. The first draft took it at the acceptance, and then needed a field for a scan
 that had waited on an issue which was pending for nine hours.
 
+**Entries whose time is lost.** After a lost disk, a gap or the upgrade from 0.3.0, only an entry's booking date is known, and a jump of the
+date hid it. The running time at which the node learned of such an entry bounds its age from below, but taking that for its time would
+show "Issued earlier" for every returning household during a shift. The question `downtime` does not help, since an upgrade is short and
+most entries are weeks old. So the node asks `date_jump`, once per date, only within that shift, and only if the answer changes the result.
+
+**No question after a night.** An ordinary month should have none, but with a running time of seconds per day its history equals one in
+which the clocks are set at each restart. Three witnesses were considered and not built. The host's clock is one of the clocks that are set.
+Grid time gains an hour at each valley-wide power cut, liars can move it in a stall, and it stops while the valley is off. A mark on
+reports of an undisturbed midnight would miss a restart at midnight with a device's jump. So `downtime` stays. A node that runs for 8 hours between two
+rations of a household, and for 30 minutes between equal entries, never asks it.
+
 **The household.** Its key is its first card, which no replacement or undoing changes. The state points from a withdrawn card to the
 household but not back, so the node must record the key when it accepts an entry. A table of all depots' replacements would miss those in a gap.
 

@@ -26,7 +26,7 @@ pub use notes::{NewNote, Note, Notes};
 pub use overview::{DepotCover, ExpiringLot, ItemCover, ItemTotal, OldWaybill, Overview};
 pub use predictions::{MAX_SERIES_BYTES, MAX_SERIES_LENGTH, Prediction, Predictions};
 pub use problem::ProblemDocument;
-pub use repetitions::{DistinctFrom, Downtime, RepetitionCheck};
+pub use repetitions::{DateJump, DistinctFrom, Downtime, RepetitionCheck};
 pub use session::{Role, Session};
 pub use status::{
     CoreStatus, DepotCondition, DepotHealth, DownloadProgress, HistoryGap, Membership, NodeStatus, RadioHealth,

@@ -32,6 +32,20 @@ pub struct DistinctFrom {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(inline)]
     pub downtime: Option<Downtime>,
+    /// The answer to the question `date_jump`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(inline)]
+    pub date_jump: Option<DateJump>,
+}
+
+/// A person's statement of whether the ledger's date has jumped forward in the last 8 hours.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DateJump {
+    /// The ledger's date at the question. The statement is ignored under another date.
+    pub date: Date,
+    /// Whether the date has changed other than at a midnight.
+    pub has_jumped: bool,
 }
 
 /// A person's statement of how long the node was off before one start.

@@ -1,6 +1,7 @@
 //! A node's dealings with its clients, and the entries that it submits by itself.
 
 use slotledger_core_api::{PeerProblem, State, Status, SubmitError, Ticket};
+use slotledger_http_api::DateJump;
 use slotledger_ledger::{Catalog, EncodedEntry, ItemHistory, RuleAnnouncer};
 
 use crate::admission::StockReads;
@@ -57,6 +58,8 @@ pub struct Replica {
     pub calendar: Calendar,
     /// The answer to the question `downtime` about this boot.
     pub(crate) is_downtime_overnight: Option<bool>,
+    /// The last answer to the question `date_jump`.
+    pub(crate) date_jump: Option<DateJump>,
     pub(crate) stock_reads: StockReads,
     announcer: RuleAnnouncer,
     lag_monitor: LagMonitor,
@@ -73,6 +76,7 @@ impl Replica {
             item_history: ItemHistory::new(genesis_catalog.clone()),
             calendar: Calendar::default(),
             is_downtime_overnight: None,
+            date_jump: None,
             stock_reads: StockReads::default(),
             announcer: RuleAnnouncer::default(),
             lag_monitor: LagMonitor::default(),

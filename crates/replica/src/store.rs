@@ -48,6 +48,9 @@ pub trait Store {
     ) -> Result<(), Self::Error>;
     /// Returns the last date on which entries of this depot may have committed in a gap. `ledger` is the stored state.
     fn find_gap_end_date(&self, ledger: &Ledger) -> Result<Option<Date>, Self::Error>;
+    /// Returns the running time at which the store last learned of an entry of this depot whose time it lacks: an
+    /// unmatched entry or one in a gap. It is 0 if there are only those from before the running time was counted.
+    fn get_untimed_entry_time_ms(&self) -> Result<u64, Self::Error>;
     /// Returns whether an item name, a unit or a pack may have had another meaning at a lower height.
     fn may_have_changed_spellings(&self) -> Result<bool, Self::Error>;
     /// Adds the block after those of `history` to it. That block must be stored.

@@ -159,6 +159,10 @@ impl Store for Disk {
     }
 
     /// Simulated clients send codes and base units, whose meaning never changes.
+    fn get_untimed_entry_time_ms(&self) -> Result<u64, Infallible> {
+        Ok(0)
+    }
+
     fn may_have_changed_spellings(&self) -> Result<bool, Infallible> {
         Ok(false)
     }

@@ -23,6 +23,7 @@ use super::index::history;
 use super::index::search::{self, SubmissionFilter};
 use super::index::updates::HAS_CHANGED_SPELLINGS;
 use super::rows::{IS_LAST_SENDER, StoredBlock, select_submissions, select_variable, strip_checksum};
+use super::running_time::select_untimed_entry_time;
 
 /// The number of unmatched entries that one request is compared with, while other requests wait.
 const MAX_COMPARED_ENTRIES: usize = 5000;
@@ -291,6 +292,10 @@ impl Store for Reader {
         let Some(gap) = self.get_gaps()?.into_iter().rfind(|gap| gap.has_own_entries) else { return Ok(None) };
         let date = if gap.date.is_some() { gap.date } else { self.find_date_after(gap.last_height)? };
         Ok(date.or(Some(ledger.date())))
+    }
+
+    fn get_untimed_entry_time_ms(&self) -> Result<u64, StorageError> {
+        run_in_directory(&self.directory, || select_untimed_entry_time(&self.connection))
     }
 
     fn add_next_block(&self, history: &mut ItemHistory) -> Result<(), StorageError> {

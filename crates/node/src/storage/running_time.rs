@@ -8,6 +8,7 @@ use super::error::StorageFault;
 use super::rows::{select_variable, store_variable};
 
 const RUNNING_TIME: &str = "running_time_ms";
+const UNTIMED_ENTRY_TIME: &str = "untimed_entry_running_time_ms";
 
 /// Continues the stored running time. It counts while the host is suspended, and ignores the wall clock.
 #[derive(Clone, Copy)]
@@ -39,4 +40,14 @@ pub(super) fn select_running_time(connection: &Connection) -> Result<u64, Storag
 /// Stores `time_ms` unless the stored time is later. Its width is fixed, so that the row stays where it is.
 pub(super) fn raise_running_time(connection: &Connection, time_ms: u64) -> Result<(), StorageFault> {
     store_variable(connection, RUNNING_TIME, &time_ms.max(select_running_time(connection)?).to_le_bytes())
+}
+
+/// Returns the running time of the last call of [`record_untimed_entry`], or 0.
+pub(super) fn select_untimed_entry_time(connection: &Connection) -> Result<u64, StorageFault> {
+    Ok(select_variable(connection, UNTIMED_ENTRY_TIME)?.unwrap_or(0))
+}
+
+/// Records that an entry of this depot has committed at an unknown time up to now.
+pub(super) fn record_untimed_entry(connection: &Connection) -> Result<(), StorageFault> {
+    store_variable(connection, UNTIMED_ENTRY_TIME, &select_running_time(connection)?)
 }

@@ -12,7 +12,7 @@ use super::index::updates;
 use super::rows::{
     IS_LAST_SENDER, StoredBlock, append_checksum, encode_submission, select_submissions, store_variable,
 };
-use super::running_time::{raise_running_time, select_running_time};
+use super::running_time::{raise_running_time, record_untimed_entry, select_running_time};
 
 /// A connection on which a transaction is open.
 pub(super) struct SqlTransaction<'a>(pub &'a Connection);
@@ -48,6 +48,7 @@ impl Transaction for SqlTransaction<'_> {
 
     fn insert_unmatched_entry(&mut self, content: &EncodedEntry, height: u64) -> Result<(), StorageFault> {
         let statement = "INSERT INTO orphans VALUES (?1, ?2) ON CONFLICT DO UPDATE SET height = max(height, ?2)";
+        record_untimed_entry(self.0)?;
         self.execute_statement(statement, (content.as_bytes(), height))
     }
 
@@ -62,6 +63,9 @@ impl Transaction for SqlTransaction<'_> {
 
     fn insert_gap(&mut self, gap: &Gap) -> Result<(), StorageFault> {
         store_gap(self.0, gap)?;
+        if gap.has_own_entries {
+            record_untimed_entry(self.0)?;
+        }
         daily_issues::delete_issues(self.0)
     }
 

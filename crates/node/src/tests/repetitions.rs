@@ -1,7 +1,7 @@
 //! With `repetition_check`, the node asks before it records an event a second time.
 
 use serde_json::{Value, json};
-use slotledger_http_api::{DistinctFrom, Downtime, RepetitionCheck};
+use slotledger_http_api::{DateJump, DistinctFrom, Downtime, RepetitionCheck};
 use slotledger_ledger::{Date, EntryRequest, OccurredOn, Operation, Registration};
 use slotledger_replica::{
     Finding, HostClock, RepetitionDraft, Replica, RunningTime, Store, Submission, SubmissionContext, WriteBatch,
@@ -25,6 +25,7 @@ struct Clocks {
     age_hours: f64,
     has_restarted: bool,
     downtime: Option<Downtime>,
+    date_jump: Option<DateJump>,
     includes_unlisted: bool,
     displayed_height: Option<u64>,
     displayed_date: Option<Date>,
@@ -86,8 +87,8 @@ impl Depot {
             displayed_date: clocks.displayed_date,
         };
         let running_time = RunningTime { start_ms: if clocks.has_restarted { now_ms } else { 0 }, now_ms };
-        let Clocks { downtime, includes_unlisted, .. } = clocks;
-        let distinct_from = DistinctFrom { downtime, includes_unlisted, ..DistinctFrom::default() };
+        let Clocks { downtime, date_jump, includes_unlisted, .. } = clocks;
+        let distinct_from = DistinctFrom { downtime, date_jump, includes_unlisted, ..DistinctFrom::default() };
         let draft = RepetitionDraft { check, distinct_from, running_time };
         let request = serde_json::from_value(request.clone()).unwrap();
         let clock =
@@ -101,6 +102,10 @@ impl Depot {
             Finding::Repetition(question, _) => question.text,
             _ => String::new(),
         }
+    }
+
+    fn create_date_jump(&self, has_jumped: bool) -> Option<DateJump> {
+        Some(DateJump { date: self.ledger.date(), has_jumped })
     }
 
     fn is_questioned(&self, request: &Value, clocks: Clocks) -> bool {
@@ -325,21 +330,49 @@ fn entry_whose_id_is_lost_is_recent_on_its_date() {
     depot.append_block(vec![(1, vec![depot.encode_entry(create_issue(5))])]);
     assert!(depot.get_question(&create_issue(5), clocks).starts_with("Already entered: card 17, 5 kg rice"));
     depot.commit_operation(Operation::SetDate(depot.get_day(1)));
+    let clocks = Clocks { date_jump: depot.create_date_jump(false), ..clocks };
     assert!(depot.is_questioned(&create_issue(5), Clocks { device_hours: 13.0, ..clocks }));
     assert!(!depot.is_questioned(&create_issue(5), Clocks { device_hours: 21.0, ..clocks }));
 }
 
 #[test]
-#[should_panic(expected = "known bug: a jump of every clock hides an issue whose id is lost")]
 fn entry_whose_id_is_lost_is_recent_after_the_date_and_the_device_jump() {
+    for (is_in_gap, device_hours) in [(false, 72.0), (true, 72.0), (false, 0.0)] {
+        let (mut depot, receipt) = (Depot::new(), create_receipt("rice", 7));
+        depot.append_block(vec![(1, vec![depot.encode_entry(create_issue(5)), depot.encode_entry(receipt.clone())])]);
+        if is_in_gap {
+            depot.install_checkpoint();
+        }
+        let outdated_answer = depot.create_date_jump(false);
+        depot.commit_operation(Operation::SetDate(depot.get_day(3)));
+        let clocks = Clocks { has_restarted: true, device_hours, ..Clocks::default() };
+        for (request, window_hours) in [(create_issue(5), 8.0), (receipt, 0.5)] {
+            let get_question = |date_jump| depot.get_question(&request, Clocks { date_jump, ..clocks });
+            for date_jump in [None, outdated_answer] {
+                assert!(get_question(date_jump).ends_with("other than at midnight?"), "{is_in_gap}, {request}");
+            }
+            assert!(
+                get_question(depot.create_date_jump(true)).ends_with("recorded as well."),
+                "{is_in_gap}, {request}"
+            );
+            assert_eq!(get_question(depot.create_date_jump(false)), "");
+            assert!(!depot.is_questioned(&request, Clocks { running_hours: window_hours + 0.1, ..clocks }));
+        }
+        assert!(!depot.is_questioned(&create_scan(18, "rice"), clocks));
+    }
+}
+
+#[test]
+fn entry_that_an_old_disk_lacks_may_be_as_recent_as_its_return() {
     let mut depot = Depot::new();
+    let mut submission = create_pending_submission(1, "old", &depot.encode_entry(create_scan(18, "oil")));
+    submission.context.commit_running_time_ms = Some(100 * HOUR_MS);
+    let batch = WriteBatch { submissions: vec![submission], ..WriteBatch::default() };
+    open_storage(&depot).unwrap().writer.write_batch(&batch).unwrap();
     depot.append_block(vec![(1, vec![depot.encode_entry(create_issue(5))])]);
     depot.commit_operation(Operation::SetDate(depot.get_day(3)));
-    let clocks = Clocks { has_restarted: true, device_hours: 72.0, ..Clocks::default() };
-    assert!(
-        depot.is_questioned(&create_issue(5), clocks),
-        "known bug: a jump of every clock hides an issue whose id is lost"
-    );
+    let clocks = [107.9, 108.1].map(|running_hours| Clocks { running_hours, device_hours: 72.0, ..Clocks::default() });
+    assert_eq!(clocks.map(|clocks| depot.is_questioned(&create_issue(5), clocks)), [true, false]);
 }
 
 #[test]
@@ -361,7 +394,7 @@ fn gap_questions_the_households_that_collected_in_it_and_the_other_entries_of_it
     }
 
     depot.commit_operation(Operation::SetDate(depot.get_day(1)));
-    let clocks = Clocks { device_hours: 24.0, ..clocks };
+    let clocks = Clocks { device_hours: 24.0, date_jump: depot.create_date_jump(false), ..clocks };
     assert!(!depot.is_questioned(&receipt, clocks) && !depot.is_questioned(&create_scan(17, "rice"), clocks));
     assert!(depot.is_questioned(&receipt, Clocks { displayed_height: Some(0), ..clocks }));
     assert_eq!([0, 1].map(|day| depot.is_questioned(&create_row(20, 5, depot.get_day(day)), clocks)), [true, false]);

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use serde_json::json;
-use slotledger_http_api::{DistinctFrom, Downtime, RepetitionCheck, Role};
+use slotledger_http_api::{DateJump, DistinctFrom, Downtime, RepetitionCheck, Role};
 use slotledger_ledger::{Answer, Card, CardNumber, Date, EntryKind, EntryRequest, ItemIndex, OccurredOn, Question};
 
 use super::attempt::{Draft, RepetitionDraft};
@@ -25,6 +25,8 @@ const VISIT_DURATION_MS: u64 = 30 * 60_000;
 /// An entry that has waited longer on its device may precede the cut-off of a count that is not submitted yet.
 const MAX_PRESENT_AGE_S: u32 = 20;
 const DAY_S: u32 = 86_400;
+/// After a jump of the date, only this many entries of earlier dates are compared. At its guaranteed rate, a depot makes fewer in [`VISIT_DURATION_MS`].
+const MAX_UNTIMED_COUNT: usize = 1000;
 /// A question lists this many entries with other quantities, and counts the rest.
 const MAX_LISTED_COUNT: usize = 3;
 /// A question offers at most this many dates: the earliest possible ones, and today.
@@ -56,7 +58,7 @@ impl Replica {
         let queued = &self.queue.list_queued_submissions(store)?;
         let queued_requests = queued.iter().map(|submission| view.ledger.describe_entry(&submission.entry));
         let pending_replacements = queued_requests.filter_map(|it| it.household.zip(it.new_card)).collect();
-        Comparison {
+        let comparison = Comparison {
             view,
             calendar: &self.calendar,
             clock,
@@ -66,8 +68,28 @@ impl Replica {
             distinct_from,
             running_time,
             is_downtime_overnight,
+            untimed_entry_time_ms: None,
+        };
+        // The booking date of an entry whose time is lost shows its age only if the ledger's date has not jumped since.
+        let time_ms = store.get_untimed_entry_time_ms()?;
+        let compare_after_jump = || {
+            Comparison { untimed_entry_time_ms: Some(time_ms), ..comparison.clone() }.compare_request(request, store)
+        };
+        let answer = self.find_date_jump(view, distinct_from);
+        if answer.is_some_and(|it| it.has_jumped) {
+            return compare_after_jump();
         }
-        .compare_request(request, store)
+        let finding = comparison.compare_request(request, store)?;
+        let is_answer_needed = answer.is_none()
+            && comparison.has_run_less_than(SHIFT_DURATION_MS, time_ms)
+            && !matches!(finding, Finding::Repetition(..))
+            && matches!(compare_after_jump()?, Finding::Repetition(..));
+        Ok(if is_answer_needed { Finding::Repetition(comparison.ask_about_date_jump(), None) } else { finding })
+    }
+
+    /// Returns the answer to the question `date_jump` under the ledger's date: the depot's, or else the request's.
+    fn find_date_jump(&self, view: &View, distinct_from: &DistinctFrom) -> Option<DateJump> {
+        self.date_jump.into_iter().chain(distinct_from.date_jump).find(|it| it.date == view.ledger.date())
     }
 
     /// Refuses `draft` if it may be a repetition. Otherwise returns it with the time at which its goods moved.
@@ -82,6 +104,7 @@ impl Replica {
         // An auditor may predict, but states nothing.
         if draft.role >= Role::Clerk {
             self.is_downtime_overnight = self.is_downtime_overnight.or(repetition.get_downtime_answer());
+            self.date_jump = self.find_date_jump(view, &repetition.distinct_from);
         }
         match self.compare_request(view, store, &draft.request, repetition, clock).map_err(AdmissionError::Store)? {
             Finding::New => Ok(Cow::Borrowed(draft)),
@@ -94,6 +117,7 @@ impl Replica {
     }
 }
 
+#[derive(Clone)]
 struct Comparison<'a> {
     view: &'a View,
     calendar: &'a Calendar,
@@ -106,6 +130,8 @@ struct Comparison<'a> {
     distinct_from: &'a DistinctFrom,
     running_time: RunningTime,
     is_downtime_overnight: Option<bool>,
+    /// If the ledger's date may have jumped, the latest running time of an entry whose time is lost.
+    untimed_entry_time_ms: Option<u64>,
 }
 
 impl Comparison<'_> {
@@ -193,10 +219,11 @@ impl Comparison<'_> {
             let SubmissionState::Committed(_, outcome) = &candidate.submission.state else {
                 return ControlFlow::Continue(());
             };
-            if candidate.date < Some(first_date)
-                && !self.is_unseen(&candidate)
-                && !self.has_run_briefly(event, &candidate)
-            {
+            let may_match = candidate.date >= Some(first_date)
+                || self.is_unseen(&candidate)
+                || self.has_run_briefly(event, &candidate)
+                || self.may_hide_entries(event) && candidates.len() < MAX_UNTIMED_COUNT;
+            if !may_match {
                 return ControlFlow::Break(());
             }
             if outcome.is_applied() && !candidate.is_reversed && is_same_household(&candidate.submission) {
@@ -248,16 +275,25 @@ impl Comparison<'_> {
 
     /// Returns whether the node ran for less than the window between the commit of `candidate` and the making of `event`.
     fn has_run_briefly(&self, event: &Event, candidate: &Candidate) -> bool {
-        let limit_ms = get_window_ms(event) + self.get_age_ms();
         let commit_ms = candidate.submission.context.commit_running_time_ms;
-        commit_ms.is_some_and(|commit_ms| self.running_time.now_ms.saturating_sub(commit_ms) < limit_ms)
+        commit_ms.is_some_and(|commit_ms| self.has_run_less_than(get_window_ms(event), commit_ms))
+    }
+
+    /// Returns whether the node ran for less than `duration_ms` between `start_ms` and the making of the request.
+    fn has_run_less_than(&self, duration_ms: u64, start_ms: u64) -> bool {
+        self.running_time.now_ms.saturating_sub(start_ms) < duration_ms + self.get_age_ms()
+    }
+
+    /// Returns whether a jump of the date may make a recent entry whose time is lost look older.
+    fn may_hide_entries(&self, event: &Event) -> bool {
+        self.untimed_entry_time_ms.is_some_and(|time_ms| self.has_run_less_than(get_window_ms(event), time_ms))
     }
 
     /// `is_overnight` says whether the node was off for a shift or longer before this boot.
     fn is_recent(&self, event: &Event, candidate: &Candidate, is_overnight: bool) -> bool {
         let context = candidate.submission.context;
         let Some(commit_ms) = context.commit_running_time_ms else {
-            return candidate.date >= Some(self.get_first_recent_date(event));
+            return self.may_hide_entries(event) || candidate.date >= Some(self.get_first_recent_date(event));
         };
         // The time for which the node was off counts only if the ledger and the devices also agree that it has passed.
         let has_device_time_passed =
@@ -298,7 +334,9 @@ impl Comparison<'_> {
         store: &S,
     ) -> Result<Option<String>, S::Error> {
         let (ledger, stated_date) = (&self.view.ledger, event.get_stated_date());
-        let first_date = stated_date.unwrap_or_else(|| self.get_first_recent_date(event));
+        let get_recent_date =
+            || if self.may_hide_entries(event) { ledger.start_date() } else { self.get_first_recent_date(event) };
+        let first_date = stated_date.unwrap_or_else(get_recent_date);
         if let Some(card) = card.filter(|_| event.is_issue() && stated_date.is_none()) {
             // The state has each household's recent collections, so a gap does not question every scan.
             let is_listed = |item: ItemIndex, date: Date| {
@@ -340,6 +378,16 @@ impl Comparison<'_> {
                 Answer::new(label, json!({"distinct_from": DistinctFrom { downtime, ..self.distinct_from.clone() }}))
             });
         Question::new("downtime", text, answers)
+    }
+
+    fn ask_about_date_jump(&self) -> Question {
+        let text = "The depot's computer was repaired or upgraded, and lacks the times of earlier entries. In the last 8 \
+                    hours, has the ledger's date moved forward other than at midnight?";
+        let answers = [("No", false), ("Yes, or I do not know", true)].map(|(label, has_jumped)| {
+            let date_jump = Some(DateJump { date: self.view.ledger.date(), has_jumped });
+            Answer::new(label, json!({"distinct_from": DistinctFrom { date_jump, ..self.distinct_from.clone() }}))
+        });
+        Question::new("date_jump", text, answers)
     }
 
     /// Returns the question whose answer accepts all `matches`. It names each one that has an equal quantity.
