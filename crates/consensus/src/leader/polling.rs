@@ -20,7 +20,9 @@ use crate::dissemination::erasure::{Encoder, OBJECT_HEADER_BYTES};
 use crate::election::pace::Pace;
 use crate::timing::{SLOT_US, Slot};
 use crate::voting::ballot::Subject;
-use crate::wire::{ConfirmationRequest, Motion, ObjectKind, Objection, Progress, Proposal, VOTE_BYTES, encode};
+use crate::wire::{
+    Backbone, ConfirmationRequest, Motion, ObjectKind, Objection, Progress, Proposal, Transfer, VOTE_BYTES, encode,
+};
 
 /// The most plans that ask for confirmations once a poll has its quorum.
 const MAX_CONFIRMATION_PASS_COUNT: usize = 3;
@@ -60,19 +62,9 @@ impl Leader {
         let mut proposal = Proposal { height: context.chain.height() + 1, lease, motion };
         policy.edit_proposal(context, &mut proposal);
         let object = encode(&proposal);
-        let mut transfer =
-            select_transfer_with(estimate_excess_loss(context), object.len(), self.reach.relay_ratio, timing);
-        if self.reach.is_lossy() {
-            let failure_rate =
-                if self.reach.has_common_loss(context) { PLAN_FAILURE_RATE } else { PROPOSAL_FAILURE_RATE };
-            transfer = add_common_loss_margin(transfer, object.len(), failure_rate);
-        }
         let mut planner = Planner::new(context, self.reach, &mut self.rng);
-        self.coverage = Coverage::new(context, context.get_followers(), planner.backbone, &mut self.rng);
-        if let Some(coverage) = &self.coverage {
-            let source_count = (OBJECT_HEADER_BYTES + object.len()).div_ceil(transfer.symbol_bytes.into());
-            transfer = coverage.size_transfer(transfer, source_count);
-        }
+        let transfer;
+        (transfer, self.coverage) = self.select_proposal_transfer(context, object.len(), planner.backbone);
         let encoder = Encoder::new(ObjectKind::Proposal, &object, transfer.symbol_bytes.into());
         (self.poll_base, self.published_count, self.pass_count) = (get_poll_base(context), 0, 0);
         let quorum = context.ledger().committee().quorum();
@@ -88,6 +80,25 @@ impl Leader {
         }
         (self.is_polling, self.poll) = (poll.is_some(), poll);
         Step { plan: planner.build_plan(self.airtime_us == 0, &mut self.rng), proposal: encoder, kind }
+    }
+
+    /// Returns the symbols of a proposal of `object_bytes`, and their relays if links differ (rules D2 and D5).
+    pub(super) fn select_proposal_transfer(
+        &mut self,
+        context: &Context,
+        object_bytes: usize,
+        backbone: Option<Backbone>,
+    ) -> (Transfer, Option<Coverage>) {
+        let mut transfer =
+            select_transfer_with(estimate_excess_loss(context), object_bytes, self.reach.relay_ratio, context.timing);
+        if self.reach.is_lossy() {
+            let failure_rate =
+                if self.reach.has_common_loss(context) { PLAN_FAILURE_RATE } else { PROPOSAL_FAILURE_RATE };
+            transfer = add_common_loss_margin(transfer, object_bytes, failure_rate);
+        }
+        let coverage = Coverage::new(context, context.get_followers(), backbone, &mut self.rng);
+        let source_count = (OBJECT_HEADER_BYTES + object_bytes).div_ceil(transfer.symbol_bytes.into());
+        (coverage.as_ref().map_or(transfer, |coverage| coverage.size_transfer(transfer, source_count)), coverage)
     }
 
     fn add_first_pass(&mut self, context: &Context, poll: &mut Poll, depot_count: usize, planner: &mut Planner) {

@@ -22,6 +22,8 @@ use crate::wire::{BackboneDuty, Grants, Plan, Progress, SYMBOL_HEADER_BYTES, Sec
 
 /// The time that the last plan of a term needs.
 const RELEASE_SLOTS: Slot = 8;
+/// The size of the proposal from whose transfer the leader estimates how many bytes fit in the lease.
+const SAMPLE_PROPOSAL_BYTES: usize = 2500;
 
 impl Leader {
     /// Returns the next plan.
@@ -133,6 +135,10 @@ impl Leader {
 
     fn select_step(&mut self, context: &Context, policy: &mut dyn LeaderPolicy) -> Step {
         let mut planner = Planner::new(context, self.reach, &mut self.rng);
+        if context.peers.channel().has_terrain() || estimate_excess_loss(context) > 1.0 {
+            let (transfer, _) = self.select_proposal_transfer(context, SAMPLE_PROPOSAL_BYTES, planner.backbone);
+            self.reach.record_transfer(&transfer, SAMPLE_PROPOSAL_BYTES, context.timing);
+        }
         let is_out_of_time = context.get_remaining_slots() < RELEASE_SLOTS + self.get_final_margin_slots(context);
         let is_ending = (is_out_of_time || self.should_release(context)) && policy.allows_release(context);
         if is_ending && (is_out_of_time || !self.is_polling) {
