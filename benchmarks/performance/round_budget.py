@@ -12,11 +12,10 @@ import csv
 import json
 import re
 import statistics
+import tomllib
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
-
-import tomllib
 
 SLOT_S = 0.1
 OWNER_WINDOW_S = 0.01486
@@ -103,7 +102,9 @@ def main() -> None:
     waits.sort(key=lambda wait: wait["total"])
     slowest_waits = waits[len(waits) * 99 // 100 :]
     print(f"p50 {waits[len(waits) // 2]['total']:.2f} s, p99 {slowest_waits[0]['total']:.2f} s. Mean / slowest 1%:")
-    means = {part: [statistics.mean(wait[part] for wait in group) for group in (waits, slowest_waits)] for part in waits[0]}
+    means = {
+        part: [statistics.mean(wait[part] for wait in group) for group in (waits, slowest_waits)] for part in waits[0]
+    }
     print(" | ".join(f"{part} {mean:.2f} / {slow_mean:.2f}" for part, (mean, slow_mean) in means.items()))
 
 
