@@ -34,5 +34,32 @@ states them at one node.
 resume at the last upgraded depot instead of at the quorum. Counting a depot with the old format as heard was rejected: its
 height is unknown, and it is the likeliest holder of the later blocks.
 
-**What remains.** Bulletins are not signed. A hostile member can claim a range, and so take this defence away. It can also claim a
-greater height, and must then be named as absent. A false `--absent` forks as a false `resume_height` did.
+## Signed heights
+
+The unsigned ranges let one hostile member take the defence away: it claimed to have heard the depot with the later blocks, or sent
+a heartbeat in that depot's empty slot. The rule is now named R6, since the block budget is also named F1.
+
+| Option | Result |
+|---|---|
+| Believe a range once more than f members claim it | Built and refuted. In the valley, 11, 2 and 5 of 40 waiting nodes still awaited a running depot after 180 s. On the ridge all did, and the ledger did not resume. It also left the forged heartbeat. |
+| Ask each technician whether the directory is a backup | It breaks the documented upgrade, which needs no step. Not built. |
+| Pairwise MACs on each waiting node's nonce | Fresh, but 22,500 tags need about nine minutes (computed), and cross no dead link. Not built. |
+| A notarization by every member | Fresh, and it has the relays of a poll. The leader would need a second kind of poll for a rare case. Not built. |
+| **Each member signs the height, and owners pass on sums** | Chosen. All sign one message, so a frame carries many signatures, and a receiver only needs the union of the signers. |
+
+Sums that overlap cannot be added, so a node sends its own signature alone in half of its frames until a peer repeats it. At first it
+did so in all of them: no node ever repeated another, and the median node of 150 in a valley still lacked 12 signatures after 450 s.
+Each frame also requests one missing member, which the next owners answer.
+
+With two thirds of the disks wiped and one depot off, all waiting nodes awaited exactly that depot after 60 s (valley, 60 nodes), 120 s
+(ridge with three hilltops, 60 nodes) and 150 s (valley, 150 nodes). That is one seed each, sampled every 30 s.
+
+**Cost.** `--absent` no longer spreads from one node, since that was the same hole.
+
+The first version signed the last block's hash. A member with a partly downloaded checkpoint then blocked an upgrade for good: it could not
+sign a block that it lacked, and only a running ledger serves checkpoints. A laggard now signs the height that more than f members report.
+
+**What remains.** A signature has no nonce. A hostile member can replay the signatures of an earlier stall at the same height. That
+matters only if a quorum returns to a state from which it has resumed before, which equals the return of a quorum to images of whole
+machines, or if an operator states that height falsely as `resume_height`. A member that withholds its signature must be named
+as absent, and a false `--absent` forks as a false `resume_height` did.

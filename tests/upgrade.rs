@@ -311,9 +311,11 @@ fn ledger_of_release_0_2_0_waits_for_a_depot_that_is_off_until_it_is_named_absen
     assert_eq!((status.height, status.core.awaited_depots), (22, vec![3]));
     assert!(status.explanation.contains("It waits for: depot 3") && status.explanation.contains("--absent 3"));
 
-    cluster.kill_node(1).unwrap();
-    let arguments = &cluster.manifest().nodes[1].command[1..];
-    let _node = BackgroundProcess::start(create_command(directory.path()).args(arguments).args(["--absent", "3"]));
+    let _nodes = [0, 1, 2].map(|index| {
+        cluster.kill_node(index).unwrap();
+        let arguments = &cluster.manifest().nodes[usize::from(index)].command[1..];
+        BackgroundProcess::start(create_command(directory.path()).args(arguments).args(["--absent", "3"]))
+    });
     wait_until_ready(&client);
 }
 

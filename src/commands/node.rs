@@ -21,7 +21,7 @@ pub struct Arguments {
     #[arg(long, env = "SLOTLEDGER_LOG", value_name = "LEVEL", default_value = "info")]
     log_level: Level,
     /// In the state disks_lost only: vote although this node lost its disk. HEIGHT must be the greatest height that any
-    /// depot or archive has. The node first hears every depot that --absent does not name
+    /// depot or archive has. The node first awaits every depot that --absent does not name
     #[arg(long, value_name = "HEIGHT")]
     resume_height: Option<u64>,
     /// The indexes of depots that `status` says this node waits for, and that cannot be started. Naming one that has a

@@ -106,6 +106,11 @@ pub fn get_result_message(chain_id: &Digest, content_hash: &Digest, hash_prefix:
     build_message("2/result", chain_id, (content_hash, hash_prefix))
 }
 
+/// "The ledger has stalled, and I have committed no block after `height`."
+pub fn get_last_block_message(chain_id: &Digest, height: u64) -> Vec<u8> {
+    build_message("4/last block", chain_id, height)
+}
+
 /// "The plan that starts at `start` is this."
 pub fn get_plan_message(chain_id: &Digest, plan: &Plan, start: GridTime) -> Vec<u8> {
     build_message("2/plan", chain_id, (start.0, plan))

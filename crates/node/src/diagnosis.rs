@@ -158,14 +158,14 @@ pub(crate) fn describe_local_cause(status: &Status, height: u64) -> Option<Strin
     })
 }
 
-/// Returns which depots the node must hear before it votes in a stall (rule F1), if any.
+/// Returns which depots the node must hear before it votes in a stall (rule R6), if any.
 fn describe_awaited_depots(status: &NodeStatus) -> Option<String> {
     let depots = &status.core.awaited_depots;
     let indexes = Vec::from_iter(depots.iter().take(MAX_NAMED_DEPOTS).map(NodeIndex::to_string)).join(",");
     (!depots.is_empty()).then(|| {
         format!(
-            "This node's data may be older than the ledger, so it does not vote until it has heard every depot at no \
-             greater height than {}. It waits for: {}. Start those depots with this release. If that is impossible and \
+            "This node's data may be older than the ledger, so it does not vote until every depot has signed that it \
+             has no block after height {}. It waits for: {}. Start those depots with this release. If that is impossible and \
              they have no later block, restart this node with --absent {indexes}.",
             status.height,
             list_names(status, depots)

@@ -530,13 +530,12 @@ fn resumed_nodes_wait_for_exactly_the_depot_that_is_off_until_it_is_named_absent
                 let actual = (Some(height), Vec::from_iter(status.awaited_depots.iter()));
                 assert_eq!(actual, (resume_height, vec![off_node]), "{topology:?}, seed {seed}, node {node}");
             }
-            // One node passes the statement on to the others.
             simulation.set_options(Options {
                 resume_height,
                 absent: [off_node].into_iter().collect(),
                 ..Options::default()
             });
-            simulation.restart_node(20);
+            lost_nodes.iter().for_each(|&node| simulation.restart_node(node));
             simulation.run_until(519 * SECOND_US);
             assert_recovered(simulation, &lost_nodes, seed);
         }

@@ -81,6 +81,9 @@ impl Core for Node {
             Computed::Download(downloader, outcome) => self.apply_download(downloader, *outcome),
             Computed::Segment(segment) => self.apply_segment(*segment),
             Computed::Proof(proof) => self.apply_proof(proof),
+            Computed::HeightProof(proof) => {
+                proof.into_iter().for_each(|(height, aggregate)| self.height_proofs.add_aggregate(height, aggregate))
+            }
             Computed::OtherResult(result) => self.apply_other_result(result),
             Computed::Bid(Some(bid)) => self.grid.leadership.add_bid(bid),
             Computed::Ticket(draw, ticket) => self.candidacy.set_ticket(draw, ticket),

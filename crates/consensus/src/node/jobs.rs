@@ -34,6 +34,8 @@ pub enum Computed {
     Segment(Box<VerifiedSegment>),
     Proof(VerifiedProof),
     Download(Box<Downloader>, Box<SegmentOutcome>),
+    /// Signatures that their signers have no block after this height.
+    HeightProof(Option<(u64, Aggregate)>),
     /// A member that has signed another result for the mismatch.
     OtherResult(Option<(Mismatch, NodeIndex)>),
     Bid(Option<Bid>),

@@ -33,6 +33,7 @@ use crate::signer::Signer;
 use crate::timing::{HostSpeed, SLOT_US, Slot, Timing};
 use crate::voting::ballot::Ballot;
 use crate::voting::early_vote::EarlyVoteTimer;
+use crate::voting::height_proofs::HeightProofs;
 use crate::voting::proposals::Proposals;
 use crate::voting::stored_state::VotingState;
 use crate::voting::vote_log::VoteLog;
@@ -94,6 +95,7 @@ pub struct Node {
     pub(super) chain: Chain,
     pub(super) vote_log: VoteLog,
     pub(super) early_vote: EarlyVoteTimer,
+    pub(super) height_proofs: HeightProofs,
     pub(super) proposals: Proposals,
     pub(super) candidacy: Candidacy,
     pub(super) mempool: Mempool,
@@ -158,6 +160,7 @@ impl Node {
             chain,
             vote_log,
             early_vote: EarlyVoteTimer::new(now),
+            height_proofs: HeightProofs::default(),
             proposals: Proposals::default(),
             candidacy: Candidacy::new(index, now),
             mempool,

@@ -3,7 +3,7 @@
 use slotledger_link::GridTime;
 
 use crate::timing::Slot;
-use crate::wire::{DETAIL_COUNT, DiskClaim, Heartbeat, Position, Profile, Progress, Report, SizeClass, expand_detail};
+use crate::wire::{DETAIL_COUNT, Heartbeat, Position, Profile, Progress, Report, SizeClass, expand_detail};
 
 /// A node that lags by fewer blocks reports [`Progress::Behind`].
 pub const MAX_NEAR_LAG_BLOCKS: u64 = DETAIL_COUNT as u64 - 32;
@@ -153,7 +153,7 @@ impl PeerProgress {
     /// Clears the faults that a committed block with the peer's entry, or with its vote if it `has_voted`, refutes.
     pub(super) fn clear_faults(&mut self, has_voted: bool) {
         if let Some(profile) = &mut self.profile {
-            profile.disk = DiskClaim::Trusted;
+            profile.is_disk_lost = false;
             profile.is_deaf &= !has_voted;
         }
     }

@@ -1,12 +1,6 @@
 //! The wait before a vote that precedes a node's recovery point (rules R2 and R3).
 
-use slotledger_core_api::Recovery;
-use slotledger_ledger::Ledger;
 use slotledger_link::LocalTime;
-
-use crate::peers::Peers;
-use crate::timing::Slot;
-use crate::wire::{DiskClaim, Position};
 
 /// An unproven claim of later blocks withholds an early vote for this long after the first grid or the last commit.
 const HEIGHT_CLAIM_TIMEOUT_US: i64 = 30_000_000;
@@ -49,24 +43,5 @@ impl EarlyVoteTimer {
         let wait_start = self.first_grid_time.unwrap_or(now).max(commit_time).max(self.isolation_time);
         let timeout_us = if is_rotation { EPOCH_CLAIM_TIMEOUT_US } else { HEIGHT_CLAIM_TIMEOUT_US };
         self.has_claim_expired |= now - wait_start > timeout_us;
-    }
-}
-
-/// Passes on to `recovery` each heartbeat since `min_slot` that claims no later block than `ledger`. A disk that may be
-/// an old backup needs every member's height before an early vote (rule F1).
-pub fn record_member_heights(recovery: &mut Recovery, ledger: &Ledger, peers: &Peers, min_slot: Slot) {
-    if recovery.list_awaited_depots(ledger).is_empty() {
-        return;
-    }
-    for member in ledger.committee().members().iter() {
-        let progress = &peers[member].progress;
-        let Some(Position::Chain(height) | Position::Checkpoint(height, _)) = progress.own_position() else { continue };
-        if height <= ledger.height() && progress.heartbeat_slot() >= min_slot {
-            let range = match progress.profile().unwrap_or_default().disk {
-                DiskClaim::Unproven(start, end) => start..end,
-                DiskClaim::Trusted | DiskClaim::Lost => 0..0,
-            };
-            recovery.record_heard_peer(member, range);
-        }
     }
 }

@@ -3,6 +3,7 @@
 pub mod ballot;
 pub mod block_size;
 pub(crate) mod early_vote;
+pub(crate) mod height_proofs;
 pub(crate) mod proposals;
 pub(crate) mod stored_state;
 pub(crate) mod tally;

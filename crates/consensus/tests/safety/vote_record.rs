@@ -1,10 +1,11 @@
 //! A node votes before its recovery point only if its data directory and its vote record agree (rule R3).
 
 use slotledger_consensus::encode_idle_voting_state;
-use slotledger_consensus::wire::{DiskClaim, Frame, Heartbeat, Position, Profile, Progress, Report};
+use slotledger_consensus::statement::get_last_block_message;
+use slotledger_consensus::wire::{Frame, Heartbeat, HeightProof, Position, Progress, Report};
 use slotledger_core_api::Core;
-use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{CommitProof, CommitteeChange};
+use slotledger_crypto::{Aggregate, NodeIndex};
+use slotledger_ledger::{CommitProof, CommitteeChange, Ledger};
 
 use crate::harness::{Disk, PEERS, Script, TARGET};
 use crate::voting::create_weight_change;
@@ -124,16 +125,20 @@ fn create_legacy_disk(script: &Script) -> Disk {
     Disk { blocks, voting_state, vote_record: Some(Vec::new()), ..Disk::default() }
 }
 
-fn deliver_heartbeat(script: &mut Script, peer: NodeIndex, height: u64, disk: DiskClaim) {
-    let profile = Some(Profile { disk, ..Profile::default() });
-    let heartbeat = Heartbeat { profile, ..Heartbeat::new(Position::Chain(height)) };
-    script.host.deliver_as_owner(peer, &Frame::Heartbeat(Report::default(), heartbeat));
+fn sign_last_block(script: &Script, signers: &[NodeIndex], ledger: &Ledger) -> Aggregate {
+    script.sign_aggregate(signers, &get_last_block_message(&ledger.chain_id(), ledger.height()))
 }
 
-/// Lets `peers` report the target's height, and waits for the stall that permits an early vote.
+fn deliver_height_proof(script: &mut Script, owner: NodeIndex, aggregate: Aggregate) {
+    script.host.deliver_as_owner(owner, &Frame::HeightProof(HeightProof { requested_member: TARGET, aggregate }));
+}
+
+/// Lets `peers` sign the target's last block, and waits for the stall that permits an early vote.
 pub fn report_equal_heights(script: &mut Script, peers: &[NodeIndex]) {
-    let height = script.get_ledger().height();
-    peers.iter().for_each(|&peer| deliver_heartbeat(script, peer, height, DiskClaim::Trusted));
+    for &peer in peers {
+        let aggregate = sign_last_block(script, &[peer], &script.get_ledger());
+        deliver_height_proof(script, peer, aggregate);
+    }
     script.wait_for_stall();
 }
 
@@ -154,7 +159,8 @@ fn a_backup_of_both_directories_from_before_the_upgrade_does_not_vote_at_a_decid
         script.restart_into_stall();
         report_equal_heights(&mut script, &PEERS[..2]);
         assert_eq!(script.poll_notarize(&other, round), INELIGIBLE);
-        deliver_heartbeat(&mut script, PEERS[2], committed.ledger.height(), DiskClaim::Unproven(0, 4));
+        let aggregate = sign_last_block(&script, &PEERS[2..], &committed.ledger);
+        deliver_height_proof(&mut script, PEERS[2], aggregate);
         script.wait_for_stall();
         assert_eq!(script.poll_notarize(&other, round), INELIGIBLE);
         assert_eq!(list_awaited_depots(&script), [PEERS[2]]);
@@ -164,7 +170,7 @@ fn a_backup_of_both_directories_from_before_the_upgrade_does_not_vote_at_a_decid
 #[test]
 fn an_unproven_disk_votes_early_once_each_member_is_heard_or_absent() {
     for is_legacy in [true, false] {
-        for evidence in ["none", "heartbeat", "range of a peer", "absent"] {
+        for evidence in ["none", "direct", "relayed", "absent"] {
             let mut script = Script::new();
             let (height, last_peer) = (script.get_ledger().height(), PEERS[2]);
             let disk = create_legacy_disk(&script);
@@ -172,11 +178,10 @@ fn an_unproven_disk_votes_early_once_each_member_is_heard_or_absent() {
             script.host.options.resume_height = (!is_legacy).then_some(height);
             script.host.options.absent = (evidence == "absent").then_some(last_peer).into_iter().collect();
             script.restart_into_stall();
+            let aggregate = sign_last_block(&script, &[last_peer], &script.get_ledger());
             match evidence {
-                "heartbeat" => deliver_heartbeat(&mut script, last_peer, height - 1, DiskClaim::Trusted),
-                "range of a peer" => {
-                    deliver_heartbeat(&mut script, PEERS[0], height, DiskClaim::Unproven(last_peer, last_peer + 1));
-                }
+                "direct" => deliver_height_proof(&mut script, last_peer, aggregate),
+                "relayed" => deliver_height_proof(&mut script, PEERS[0], aggregate),
                 _ => {}
             }
             report_equal_heights(&mut script, &PEERS[..2]);
@@ -191,21 +196,41 @@ fn an_unproven_disk_votes_early_once_each_member_is_heard_or_absent() {
     }
 }
 
-/// `PEERS[2]` has a later block and is off. Heartbeats are not signed; see `journal/absent-depots.md`.
+/// `PEERS[2]` has a later block and is off.
 #[test]
-#[should_panic(expected = "known bug: one false heard range permits an early vote")]
-fn a_false_heard_range_of_one_member_permits_no_vote_at_a_decided_height() {
+fn a_hostile_member_cannot_speak_for_the_depot_with_a_later_block() {
     let mut script = Script::new();
-    let (backup, height) = (create_legacy_disk(&script), script.get_ledger().height());
-    let [committed, other] = Script::create_siblings(&script.get_ledger());
+    let (backup, ledger) = (create_legacy_disk(&script), script.get_ledger());
+    let [committed, other] = Script::create_siblings(&ledger);
     assert_eq!(script.poll_finalize(&committed, 1, None), Ok(()));
     script.host.disk = backup;
     script.restart_into_stall();
     report_equal_heights(&mut script, &PEERS[..2]);
-    assert_eq!(script.poll_notarize(&other, 2), INELIGIBLE);
-    deliver_heartbeat(&mut script, PEERS[0], height, DiskClaim::Unproven(0, 4));
+    let forged = Aggregate { signers: PEERS.into_iter().collect(), ..sign_last_block(&script, &PEERS[..2], &ledger) };
+    let earlier = sign_last_block(&script, &PEERS, &Ledger::new(&script.host.genesis));
+    for (owner, aggregate) in [(PEERS[0], forged), (PEERS[2], forged), (PEERS[2], earlier)] {
+        deliver_height_proof(&mut script, owner, aggregate);
+    }
+    let heartbeat = Heartbeat::new(Position::Chain(ledger.height()));
+    script.host.deliver_as_owner(PEERS[2], &Frame::Heartbeat(Report::default(), heartbeat));
     script.wait_for_stall();
-    assert_eq!(script.poll_notarize(&other, 3), INELIGIBLE, "known bug: one false heard range permits an early vote");
+    assert_eq!(script.poll_notarize(&other, 2), INELIGIBLE);
+    assert_eq!(list_awaited_depots(&script), [PEERS[2]]);
+}
+
+#[test]
+fn a_node_signs_its_last_block_only_on_request_in_a_stall() {
+    for (is_stalled, is_requested) in [(true, true), (true, false), (false, true)] {
+        let mut script = Script::new();
+        if is_stalled {
+            script.wait_for_stall();
+        }
+        let aggregate = sign_last_block(&script, &PEERS[..1], &script.get_ledger());
+        (0..15).filter(|_| is_requested).for_each(|_| deliver_height_proof(&mut script, PEERS[0], aggregate));
+        script.wait_for_stall();
+        let has_signed = script.host.frames.iter().any(|frame| matches!(frame, Frame::HeightProof(_)));
+        assert_eq!(has_signed, is_stalled && is_requested, "is_stalled: {is_stalled}, is_requested: {is_requested}");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use slotledger_link::{ForeignCause, GridTime, LocalTime};
 
 use crate::node::state::Node;
 use crate::timing::Slot;
-use crate::wire::{DiskClaim, DivergenceState, Position, Profile};
+use crate::wire::{DivergenceState, Position, Profile};
 
 /// A node is deaf if it hears none of this many owners in a row.
 const DEAF_SLOTS: Slot = 64;
@@ -26,7 +26,7 @@ impl Node {
         Profile {
             software_version: version_parts.map(|part| part.parse().unwrap_or(u8::MAX)),
             divergence: self.get_divergence_state(),
-            disk: self.get_disk_claim(),
+            is_disk_lost: self.mempool.recovery().is_disk_lost(self.chain.ledger()),
             // A node that has just joined its grid has had no time to hear an owner.
             is_deaf: self.get_slot() >= self.grid.start_slot + self.scale_owner_slots(DEAF_SLOTS) && self.is_isolated(),
         }
@@ -67,7 +67,7 @@ impl Node {
                 (Some(ForeignCause::RadioFormat(version)), _) => Some(PeerProblem::RadioFormat(version)),
                 (_, Profile { is_deaf: true, .. }) => Some(PeerProblem::Deaf),
                 (_, Profile { divergence: DivergenceState::Confirmed, .. }) => Some(PeerProblem::Diverged),
-                (_, Profile { disk: DiskClaim::Lost, .. }) => Some(PeerProblem::DiskLost),
+                (_, Profile { is_disk_lost: true, .. }) => Some(PeerProblem::DiskLost),
                 _ => is_behind.then_some(PeerProblem::Lagging),
             };
             let height = match peer.progress.position() {

@@ -1,9 +1,7 @@
 //! Decides whether a node may vote before its recovery point (rules R2 and R3).
 
-use slotledger_crypto::NodeIndex;
-
 use crate::node::state::Node;
-use crate::wire::{DiskClaim, Position};
+use crate::wire::Position;
 
 const MIN_UNANIMOUS_PEER_COUNT: usize = 8;
 
@@ -66,19 +64,5 @@ impl Node {
             peer.progress.position() == position && peer.progress.heartbeat_slot() >= min_slot
         });
         peers.len()
-    }
-
-    pub(in crate::node) fn get_disk_claim(&self) -> DiskClaim {
-        let (recovery, ledger) = (self.mempool.recovery(), self.chain.ledger());
-        if recovery.is_disk_lost(ledger) {
-            return DiskClaim::Lost;
-        }
-        if !recovery.needs_member_heights(ledger) {
-            return DiskClaim::Trusted;
-        }
-        // Each owner of a rotation starts from another index, and from the next one in the next rotation.
-        let (slot, node_count) = (self.get_slot() as usize, self.timing.node_count());
-        let range = recovery.get_heard_range(ledger, ((slot + slot / node_count) % node_count) as NodeIndex);
-        DiskClaim::Unproven(range.start, range.end)
     }
 }
