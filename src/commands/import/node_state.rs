@@ -166,7 +166,7 @@ fn convert_reply(reply: EntryReply, today: Date, catalog: &Catalog) -> Submissio
     };
     let is_plausible = (first_date.subtract_days(MAX_STALL_DAYS)..first_date).contains(&clock_date);
     let submitted_on = if is_plausible { clock_date } else { first_date };
-    let source = RowSource::parse(&id, reply.source.as_deref());
+    let source = reply.source.as_deref().and_then(RowSource::parse);
     let local_minutes = ((submitted_unix_ms / 1000) as i64 + catalog.utc_offset.to_seconds()).div_euclid(60);
     let submitted_minutes = (clock_date == date).then_some(local_minutes.rem_euclid(24 * 60) as u16);
     Submission { id, request, source, state, date, submitted_on, sequence, submitted_minutes }

@@ -1,10 +1,12 @@
 //! The facts about a file that only its user knows. Each field answers one question.
 
+use chrono::{NaiveTime, Timelike};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
+use slotledger_ledger::{Answer, Question};
 
-use super::read::date::{MINUTES_PER_DAY, TimeOfDay};
+use super::read::date::TimeOfDay;
 
 /// The user's answers. The `fields` of a question's answer have these names, and null for an option without a value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
@@ -42,7 +44,7 @@ pub struct Answers {
     #[arg(long)]
     pub separate_events: bool,
     /// When on its day the stock was counted. After a time, start or end decides for the entries that have none
-    #[arg(long, value_name = "start|end|HH:MM", value_delimiter = ',')]
+    #[arg(long, value_name = "start|end|HH:MM", value_delimiter = ',', value_parser = |text: &str| CountedAt::try_from(text.to_owned()))]
     pub counted_at: Vec<CountedAt>,
     /// The goods of these entries moved before the file's counts, whatever --counted-at says
     #[arg(long, value_name = "NUMBER,...", value_delimiter = ',')]
@@ -157,27 +159,15 @@ pub enum CountedAt {
 }
 
 impl TryFrom<String> for CountedAt {
-    type Error = String;
+    type Error = &'static str;
 
-    fn try_from(text: String) -> Result<Self, String> {
-        let parse_time = || {
-            let (hours, minutes) = text.split_once(':')?;
-            let (hours, minutes) = (u16::from(hours.parse::<u8>().ok()?), u16::from(minutes.parse::<u8>().ok()?));
-            Some(60 * hours + minutes).filter(|&time| minutes < 60 && i32::from(time) < MINUTES_PER_DAY)
-        };
-        match text.as_str() {
-            "start" => Ok(Self::Start),
-            "end" => Ok(Self::End),
-            _ => parse_time().map(Self::Time).ok_or_else(|| "expected start, end or a time such as 14:30".to_owned()),
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        match (text.as_str(), NaiveTime::parse_from_str(&text, "%H:%M")) {
+            ("start", _) => Ok(Self::Start),
+            ("end", _) => Ok(Self::End),
+            (_, Ok(time)) => Ok(Self::Time((time.num_seconds_from_midnight() / 60) as TimeOfDay)),
+            _ => Err("expected start, end or a time such as 14:30"),
         }
-    }
-}
-
-impl std::str::FromStr for CountedAt {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        text.to_owned().try_into()
     }
 }
 
@@ -189,4 +179,9 @@ impl From<CountedAt> for String {
             CountedAt::End => "end".to_owned(),
         }
     }
+}
+
+/// Returns the question whose answers, each a label and a value, set the option `code`.
+pub(crate) fn create_question(code: &str, text: String, answers: &[(&str, &str)]) -> Question {
+    Question::new(code, text, answers.iter().map(|&(label, value)| Answer::new(label, json!({code: value}))))
 }

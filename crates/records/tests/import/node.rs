@@ -212,7 +212,7 @@ impl Node {
         self.submissions.push(Submission {
             id: id.to_owned(),
             request: self.state.ledger.describe_entry(entry.as_ref().unwrap()),
-            source: RowSource::parse(id, source),
+            source: source.and_then(RowSource::parse),
             state,
             date: *date,
             submitted_on: *date,

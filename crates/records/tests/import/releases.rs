@@ -28,7 +28,13 @@ fn a_file_of_an_earlier_release_books_nothing_again_and_a_removed_row_is_noticed
     assert!(records.len() > 20);
     for record in records {
         let (node, file) = (replay_import(&record), record["file"].as_str().unwrap());
-        node.clone().assert_booked(file, "", &[]);
+        // No row derives these ids again.
+        let has_derived_id = record["entries"][0]["id"].as_str().unwrap().starts_with("import-")
+            || record["release"] == "0.2.0" && (record["name"] == "offset" || record["name"] == "title");
+        if has_derived_id {
+            node.clone().assert_asked(file, "", "matching_rows", "may be entry ");
+        }
+        node.clone().assert_booked(file, if has_derived_id { "--matching-rows skip" } else { "" }, &[]);
         let (shorter_file, _) = file.trim_end().rsplit_once('\n').unwrap();
         let stop = node
             .clone()

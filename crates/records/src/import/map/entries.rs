@@ -51,7 +51,6 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         });
         messages.record_result(row.line, result);
     }
-    inherit_count_times(&mut entries);
     check_item_totals(table, &entries, &file.cancelled_entries, messages);
     remove_repeated_goods(table, &mut entries, messages);
     let mut entries = merge_lines(merge_counts(entries, &file.cancelled_entries, header, messages), messages);
@@ -63,22 +62,12 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         };
         messages.record_result(entry.line, result).is_some() && check_lot(entry, header, messages)
     });
-    number_entries(&mut entries, header.options, &mut file);
+    header.options.id_prefix.iter().for_each(|prefix| number_entries(&mut entries, prefix, &mut file));
     file.has_date_column = header.contains(Column::Date);
     for entry in entries.iter().filter(|entry| entry.id.len() > MAX_ID_BYTES) {
         messages.add_error(entry.line, format!("id is longer than {MAX_ID_BYTES} bytes"));
     }
     (entries, file)
-}
-
-/// Gives each count without a time that of the count of its date just above it. People write a stocktake's time once.
-fn inherit_count_times(entries: &mut [ImportedEntry]) {
-    for index in 1..entries.len() {
-        let [above, entry] = [&entries[index - 1], &entries[index]];
-        if above.is_count() && entry.is_count() && above.date == entry.date {
-            entries[index].time = entry.time.or(above.time);
-        }
-    }
 }
 
 /// Removes with an error each row that repeats the id and the goods of another, and would become a second line of its entry. A

@@ -8,7 +8,6 @@ use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, Quantity};
 use super::{
     columns::Column,
     header::{Header, HeaderCell, Layout, Role},
-    options::ImportOptions,
     table::Table,
     units::normalize_unit,
 };
@@ -40,7 +39,7 @@ pub struct ImportedEntry {
     /// The time of day of the event.
     #[serde(skip)]
     pub(crate) time: Option<TimeOfDay>,
-    /// The date as written and in UTC, if the row's time has an offset. Releases 0.2.0 and 0.3.0 took these for its date.
+    /// The date as written and in UTC, if the row's time has an offset. Release 0.3.0 took these for its date.
     #[serde(skip)]
     pub(crate) legacy_dates: Option<[Date; 2]>,
     /// The place of counted goods in the depot.
@@ -105,17 +104,16 @@ impl FileIdentity {
     pub(super) fn new(Table { header, file_hash, .. }: &Table) -> Self {
         let date_suffix = header.options.date.map(|date| format!("@{date}")).unwrap_or_default();
         Self {
-            hash: shorten_hash(*file_hash) + &format_name_suffix(&header.options.source) + &date_suffix,
+            hash: format!(
+                "{}-{}{date_suffix}",
+                shorten_hash(*file_hash),
+                &hash_bytes(header.options.source.as_bytes())[..8]
+            ),
             column_hash: header.hash_names(),
             is_tally: header.layout == Layout::Tally,
             ..Self::default()
         }
     }
-}
-
-/// Returns what follows the hash of the cells in the hash of a file with `file_stem`.
-pub(crate) fn format_name_suffix(file_stem: &str) -> String {
-    format!("-{}", &hash_bytes(file_stem.as_bytes())[..8])
 }
 
 impl ImportedEntry {
@@ -197,11 +195,7 @@ impl<'a> IdAssigner<'a> {
                 content_hash,
             };
             entry.id = id.unwrap_or_else(|| {
-                let date = entry
-                    .legacy_dates
-                    .map(|[written, _]| written)
-                    .or(entry.date)
-                    .map_or(NO_DATE.to_owned(), |date| date.to_string());
+                let date = entry.date.map_or(NO_DATE.to_owned(), |date| date.to_string());
                 let stem = format_content_prefix(&identity.content_hash) + &date;
                 format!("{stem}/{}", self.count_occurrence(&stem))
             });
@@ -243,13 +237,16 @@ impl<'a> IdAssigner<'a> {
     /// The hash covers the fields as the file gives them, so it does not depend on pack sizes or on the ledger's date.
     /// It omits the fields that a later version of the file may add.
     fn hash_content(&self, request: &EntryRequest) -> String {
+        let kind = if request.kind == EntryKind::LateIssue { EntryKind::Issue } else { request.kind };
         let mut request = EntryRequest {
+            kind,
+            issued_on: None,
             lot: None,
             expires_on: None,
             loss_reason: None,
             reason_code: None,
             book_quantity: None,
-            ..remove_lateness(request)
+            ..request.clone()
         };
         let item = request.item.as_deref().and_then(|code| self.header.options.find_item(code));
         if let Some(quantity) = &mut request.quantity
@@ -309,31 +306,10 @@ fn get_kobo_uuid<'r>(header: &Header, row: &'r Row) -> Option<&'r str> {
     Some(uuid.strip_prefix(KOBO_UUID_PREFIX).unwrap_or(uuid))
 }
 
-/// Returns `request` as it would be on the day of its event.
-fn remove_lateness(request: &EntryRequest) -> EntryRequest {
-    let kind = match request.kind {
-        EntryKind::LateIssue if request.lines.is_some() => EntryKind::Basket,
-        EntryKind::LateIssue => EntryKind::Issue,
-        kind => kind,
-    };
-    EntryRequest { kind, issued_on: None, ..request.clone() }
-}
-
-/// Numbers the entries of a file without ids. With a prefix, the numbers are the ids. Without, they follow a hash of
-/// all entries as in version 0.1.0, and are aliases.
-pub(super) fn number_entries(entries: &mut [ImportedEntry], options: &ImportOptions, file: &mut FileIdentity) {
-    if entries.iter().all(|entry| entry.identity.file_hash.is_none()) {
-        return;
-    }
-    let requests: Vec<_> = entries.iter().map(|entry| remove_lateness(&entry.request)).collect();
-    let hash = hash_bytes(&serde_json::to_vec(&requests).expect("a request is representable in JSON"));
+/// Gives each of `entries` without an id its number after `prefix`.
+pub(super) fn number_entries(entries: &mut [ImportedEntry], prefix: &str, file: &mut FileIdentity) {
     for (entry_number, entry) in (1..).zip(entries).filter(|(_, entry)| entry.identity.file_hash.is_some()) {
-        match &options.id_prefix {
-            Some(prefix) => {
-                (entry.id, entry.identity.file_hash) = (format!("{prefix}/{entry_number}"), None);
-                file.row_ids.insert(entry.id.clone());
-            }
-            None => entry.identity.aliases.push(format!("import-{hash}/{entry_number}")),
-        }
+        (entry.id, entry.identity.file_hash) = (format!("{prefix}/{entry_number}"), None);
+        file.row_ids.insert(entry.id.clone());
     }
 }

@@ -59,13 +59,11 @@ pub(super) fn compare_ids(claims: &mut Claims, scope: &mut Scope, depot: &DepotS
         let ids = booked.ids.iter().map(|id| &**id).chain(booked.uuid_hash);
         Vec::from_iter(ids.filter(|_| !is_released).map(hash_key))
     };
-    // A derived id shows only where a release that recorded no source booked the row.
-    let is_comparable =
-        |row: &RowLine, booked: &BookedLine| row.has_id() || booked.source.is_none_or(|it| it.name.is_none());
     for is_detached in [false, true] {
         claims.claim_lines(list_row_keys, list_booked_keys, |row, booked| {
             booked.is_detached(&scope.name.hash) == is_detached
-                && is_comparable(row, booked)
+                // A derived id shows only where a release that recorded no source booked the row.
+                && (row.has_id() || booked.source.is_none())
                 && row.is_equal(booked)
                 && !is_charged_later(row, booked, depot)
         });
@@ -87,7 +85,7 @@ pub(super) fn compare_ids(claims: &mut Claims, scope: &mut Scope, depot: &DepotS
     let lines = claims.history.lines.iter().zip(&claims.is_claimed).filter(|(booked, is_claimed)| {
         (**is_claimed || scope.has_id(booked))
             && (booked.submission.state != SubmissionState::Rejected
-                || booked.source.is_some_and(|it| scope.name.is_shared_with(it)))
+                || booked.source.is_some_and(|it| it.name == scope.name.hash))
     });
     let sheets = Vec::from_iter(lines.filter_map(|(booked, _)| booked.sheet));
     scope.sheets.extend(sheets);
@@ -97,7 +95,7 @@ pub(super) fn compare_ids(claims: &mut Claims, scope: &mut Scope, depot: &DepotS
 fn is_charged_later(row: &RowLine, booked: &BookedLine, depot: &DepotState) -> bool {
     let period = depot.ration_periods.get(row.line.item).filter(|_| row.line.request.household.is_some());
     booked.linked_line.is_none()
-        && booked.source.is_some_and(|source| !source.is_first_release())
+        && booked.source.is_some()
         && booked.line.date.is_none()
         && row
             .line
@@ -181,7 +179,7 @@ pub(super) fn find_matching_lines(
         is_candidate && !scope.contains(booked) && booked.sheet.is_none_or(|sheet| !previous_sheets.contains(&sheet))
     };
     let may_be_same_day = |row: &RowLine, booked: &BookedLine| {
-        let is_live = booked.submission.is_live() && !booked.submission.has_lost_id();
+        let is_live = booked.submission.is_live() && !booked.submission.has_lost_source();
         !is_live || row.line.date.is_none_or(|date| booked.list_dates().any(|other| other == date))
     };
     // Two ids name two events, unless one has left the file.

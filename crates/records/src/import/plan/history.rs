@@ -59,7 +59,7 @@ impl<'a> BookedLine<'a> {
 
     /// Returns whether the source `name` needs no row for it. Another source's answer does not bind the line's own.
     pub fn is_detached(&self, name: &str) -> bool {
-        let is_own = self.source.is_some_and(|source| source.name.as_deref() == Some(name));
+        let is_own = self.source.is_some_and(|source| source.name == name);
         if is_own { self.detached_by.contains(&name) } else { !self.detached_by.is_empty() }
     }
 
@@ -174,7 +174,7 @@ impl<'a> History<'a> {
             }
         }
         for note in notes {
-            let name = note.source.name.as_deref().unwrap_or_default();
+            let name = note.source.name.as_str();
             for (keys, is_detached) in [(&note.detached, true), (&note.attached, false)] {
                 for (entry, line_index) in keys {
                     let Some(index) = find_entry(entry).and_then(|it| self.line_ranges[it].clone().nth(*line_index))

@@ -252,7 +252,7 @@ fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, input: Pl
         }
         let has_corrected_cells =
             input.answers.source_kind == Some(SourceKind::Correction) && row.has_other_cells(booked);
-        let is_recognizable = booked.source.is_some_and(|source| source.name.is_some())
+        let is_recognizable = booked.source.is_some()
             && !row.is_changed
             && !has_corrected_cells
             // Other hosts must learn what this one knows of the lost disk.

@@ -1,8 +1,7 @@
 //! The questions about rows that may be booked already, and about entries that have lost their row.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde_json::json;
-use slotledger_ledger::{Answer, Catalog, EntryKind, Question};
+use slotledger_ledger::{Catalog, EntryKind, Question};
 
 use super::{
     claims::{Claims, RowLine},
@@ -11,7 +10,7 @@ use super::{
     line::Line,
     submission::describe_request,
 };
-use crate::import::messages::format_list;
+use crate::import::{answers::create_question, messages::format_list};
 
 /// Returns text such as `line 4 (receive, 40 l of diesel)`.
 pub(super) fn describe_row(row: &RowLine, catalog: &Catalog) -> String {
@@ -53,11 +52,7 @@ pub(super) fn ask_about_matching_rows(descriptions: &[String]) -> Question {
         format_list(descriptions.iter().cloned())
     );
     let answers = [("Yes, they are the same events", "skip"), ("No, they are all new events", "book")];
-    Question::new(
-        "matching_rows",
-        text,
-        answers.map(|(label, value)| Answer::new(label, json!({"matching_rows": value}))),
-    )
+    create_question("matching_rows", text, &answers)
 }
 
 /// With `has_used_id`, a changed row has the id of its entry, so it cannot be a new event.
@@ -76,12 +71,7 @@ pub(super) fn ask_about_changed_rows(descriptions: &[String], has_used_id: bool)
         ("The ledger: keep these entries, and ignore the changed rows", "skip"),
         ("Both: keep these entries, and book the changed rows as new events", "book"),
     ];
-    let answers = answers.into_iter().take(if has_used_id { 2 } else { 3 });
-    Question::new(
-        "changed_rows",
-        text,
-        answers.map(|(label, value)| Answer::new(label, json!({"changed_rows": value}))),
-    )
+    create_question("changed_rows", text, &answers[..if has_used_id { 2 } else { 3 }])
 }
 
 /// Returns the standing lines without a recorded source that may be removed or corrected rows of the file, the likeliest
@@ -91,15 +81,15 @@ pub(super) fn list_unmatched_lines<'c, 'a>(
     scope: &Scope,
     is_correction: bool,
 ) -> Vec<&'c BookedLine<'a>> {
-    let own_notes = claims.history.notes.iter().filter(|note| scope.name.is_shared_with(&note.source));
+    let own_notes = claims.history.notes.iter().filter(|note| note.source.name == scope.name.hash);
     let checked_sequence = own_notes.filter_map(|note| note.checked_sequence).max();
-    let is_unnamed =
-        |booked: &BookedLine| booked.source.map_or(booked.submission.has_lost_id(), |it| it.is_first_release());
+    let is_unnamed = |booked: &BookedLine| booked.source.is_none() && booked.submission.has_lost_source();
     let candidates = claims.iter_free_lines().filter(|booked| {
         booked.is_standing()
             && booked.line.kind != EntryKind::Reverse
             && booked.submission.sequence > checked_sequence
-            && (is_unnamed(booked) || booked.source.is_none() && !booked.submission.has_random_id())
+            && booked.source.is_none()
+            && !booked.submission.has_random_id()
             && !scope.contains(booked)
     });
     let mut candidates = Vec::from_iter(candidates);
@@ -108,7 +98,7 @@ pub(super) fn list_unmatched_lines<'c, 'a>(
     let mut matches = Vec::from_iter(id_matches.map(|(_, booked)| booked.entry_index));
     candidates.retain(|booked| !matches.is_empty() || is_unnamed(booked));
     matches.extend(
-        claims.iter_pairs().filter(|(_, booked)| booked.submission.has_lost_id()).map(|(_, it)| it.entry_index),
+        claims.iter_pairs().filter(|(_, booked)| booked.submission.has_lost_source()).map(|(_, it)| it.entry_index),
     );
     let open_rows =
         claims.rows.iter().filter(|row| row.is_open() && row.line.request.after_sequence.is_none()).map(|row| row.line);
@@ -143,9 +133,5 @@ pub(super) fn ask_about_unmatched_entries(descriptions: &[String]) -> Question {
         ("No, they are all right as they are", "keep"),
         ("Yes: import nothing, so that I can reverse it first", "stop"),
     ];
-    Question::new(
-        "unmatched_entries",
-        text,
-        answers.map(|(label, value)| Answer::new(label, json!({"unmatched_entries": value}))),
-    )
+    create_question("unmatched_entries", text, &answers)
 }

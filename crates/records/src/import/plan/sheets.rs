@@ -14,7 +14,7 @@ use super::{
     submission::SubmissionState,
 };
 use crate::import::{
-    answers::{Answers, SourceKind},
+    answers::{Answers, SourceKind, create_question},
     map::identity::FileIdentity,
 };
 
@@ -58,7 +58,7 @@ pub(super) fn choose_sheets(
     let entries = || claims.rows.iter().map(|row| row.entry).chain(&file.cancelled_entries);
     let dates = BTreeSet::from_iter(entries().filter_map(|entry| entry.date));
     let has_row_dates = file.has_date_column && !dates.is_empty();
-    let own_notes = || history.notes.iter().filter(|note| name.is_shared_with(&note.source));
+    let own_notes = || history.notes.iter().filter(|note| note.source.name == name.hash);
     let remembered_kind = own_notes().filter_map(|note| note.source_kind).next_back();
     // Otherwise the command repeats the one that imported this version.
     let is_new_sheet = answers.source_kind == Some(SourceKind::Sheet)
@@ -73,13 +73,13 @@ pub(super) fn choose_sheets(
     let has_ids = !file.row_ids.is_empty() || claims.rows.iter().any(|row| row.has_id());
     // A count replaces the one before, so it is never booked beside it.
     let has_only_counts = entries().all(|entry| entry.is_count()) && entries().next().is_some();
-    let own_sources = history.iter_sources().filter(|source| name.is_shared_with(source));
+    let own_sources = history.iter_sources().filter(|source| source.name == name.hash);
     let own_sheets = BTreeSet::from_iter(own_sources.map(|source| history.sheets_by_version[source.file.as_str()]));
     let is_own = |booked: &&BookedLine| booked.sheet.is_some_and(|sheet| own_sheets.contains(&sheet));
     let own_lines = Vec::from_iter(history.lines.iter().filter(is_own));
     // The entries of a sheet whose rows were all corrected have no lines.
     let own_entries = history.submissions.iter().enumerate().filter_map(|(index, submission)| {
-        let source = submission.source.as_ref().filter(|source| name.is_shared_with(source))?;
+        let source = submission.source.as_ref().filter(|source| source.name == name.hash)?;
         Some((index, history.sheets_by_version[source.file.as_str()]))
     });
     let last_line = own_lines.last().and_then(|booked| Some((booked.entry_index, booked.sheet?)));
@@ -187,16 +187,13 @@ fn ask_for_kind(name: &SourceName, relation: &str) -> Question {
         ("It is the next sheet: all its rows are new events, and I reverse an entry before I correct its row", "sheet"),
         ("It corrects the earlier file", "correction"),
     ];
-    Question::new(
-        "source_kind",
-        format!("This file of the source {:?} {relation}, and its rows have no ids. What is it?", name.label),
-        answers.map(|(label, kind)| Answer::new(label, json!({"source_kind": kind}))),
-    )
+    let text = format!("This file of the source {:?} {relation}, and its rows have no ids. What is it?", name.label);
+    create_question("source_kind", text, &answers)
 }
 
 /// A sheet that equals another in every cell needs a name of its own, so that a repetition of its import books nothing.
 fn ask_about_equal_sheet(history: &History, name: &SourceName) -> Question {
-    let labels = FxHashSet::from_iter(history.iter_sources().filter_map(|source| source.name.as_ref()));
+    let labels = FxHashSet::from_iter(history.iter_sources().map(|source| &source.name));
     let label =
         (2..).map(|number| format!("{}+{number}", name.label)).find(|it| !labels.contains(&SourceName::new(it).hash));
     let answers = [
@@ -217,7 +214,7 @@ fn ask_for_source(claims: &Claims, file: &FileIdentity, name: &SourceName) -> Op
     let sources =
         sources.filter_map(|booked| booked.source).filter(|source| source.columns.as_ref() == Some(&file.column_hash));
     let mut names = FxHashSet::default();
-    let labels = sources.filter(|source| names.insert(&source.name)).filter_map(|source| source.get_label());
+    let labels = sources.filter(|source| names.insert(&source.name)).map(|source| source.get_label());
     let mut answers = Vec::from_iter(labels.take(MAX_SOURCE_COUNT).map(|label| {
         let description = if label.starts_with('#') { "a file that an earlier release imported" } else { "the file" };
         Answer::new(

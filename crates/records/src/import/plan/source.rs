@@ -3,28 +3,23 @@
 use serde::{Deserialize, Serialize};
 use slotledger_ledger::Date;
 
-use crate::import::{
-    map::identity::format_name_suffix,
-    read::{
-        date::TimeOfDay,
-        words::{hash_bytes, is_among},
-    },
+use crate::import::read::{
+    date::TimeOfDay,
+    words::{hash_bytes, is_among},
 };
 
 /// The words that people and programs add to the name of an edited copy of a file.
 const VERSION_WORDS: &str = "copy of corrected correction fixed fix final new edited edit updated update revised rev";
-/// The number of version numbers below a file's own that are tried for a file that release 0.2.0 imported.
-const EARLIER_VERSION_COUNT: u8 = 9;
 const MAX_LABEL_BYTES: usize = 64;
 
 /// The row from which an entry was imported. Its JSON is the submission's `source`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct RowSource {
-    /// The version of the file: the hash of its cells, followed by that of its name except in release 0.1.0.
+    /// The version of the file: the hash of its cells, followed by that of its name.
     pub(crate) file: String,
-    /// The hash of the source's name without its version marks. Releases 0.1.0 and 0.2.0 recorded none.
-    pub(crate) name: Option<String>,
+    /// The hash of the source's name without its version marks.
+    pub(crate) name: String,
     /// The value of `--source` that names the source. Release 0.3.0 recorded none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) label: Option<String>,
@@ -68,18 +63,9 @@ pub struct RowSource {
 }
 
 impl RowSource {
-    /// Returns the source of the submission with `id` and `source`. Releases 0.1.0 and 0.2.0 recorded none, but the ids
-    /// that they derived have a part of it.
-    pub fn parse(id: &str, source: Option<&str>) -> Option<Self> {
-        let recorded_source = source.and_then(|text| serde_json::from_str::<Self>(text).ok());
-        recorded_source.filter(|source| !source.file.is_empty()).or_else(|| {
-            let (file, content, date) = match id.trim_end_matches('~').split('/').collect::<Vec<_>>()[..] {
-                [content, date, _, file] => (file, Some(content.strip_prefix("row-")?.to_owned()), date.parse().ok()),
-                [file, _] if file.starts_with("import-") => (file, None, None),
-                _ => return None,
-            };
-            Some(Self { file: file.to_owned(), content, date, is_derived: true, ..Self::default() })
-        })
+    /// Parses the `source` of a submission. Other programs may record other text.
+    pub fn parse(text: &str) -> Option<Self> {
+        serde_json::from_str::<Self>(text).ok().filter(|source| !source.file.is_empty())
     }
 
     /// Returns the JSON that the node stores.
@@ -87,14 +73,9 @@ impl RowSource {
         format_json(self)
     }
 
-    /// Returns whether release 0.1.0 booked the row. It recorded neither the file's name nor the row's date.
-    pub(crate) fn is_first_release(&self) -> bool {
-        self.file.starts_with("import-")
-    }
-
     /// Returns the value of `--source` that names this source.
-    pub(crate) fn get_label(&self) -> Option<String> {
-        self.label.clone().or_else(|| Some(format!("#{}", self.name.as_ref()?)))
+    pub(crate) fn get_label(&self) -> String {
+        self.label.clone().unwrap_or_else(|| format!("#{}", self.name))
     }
 }
 
@@ -105,8 +86,6 @@ pub(crate) struct SourceName {
     pub hash: String,
     /// [`RowSource::label`].
     pub label: String,
-    /// The ends of [`RowSource::file`] for the names that versions of release 0.2.0 may have had.
-    earlier_suffixes: Vec<String>,
 }
 
 impl SourceName {
@@ -119,29 +98,9 @@ impl SourceName {
         while let Some((_, rest)) = name.split_once(separators).filter(|(word, _)| is_version(word)) {
             name = rest;
         }
-        let mut earlier_names = vec![file_stem.to_owned(), name.to_owned()];
-        if let Some(word) = file_stem.rsplit(separators).next()
-            && let Some(number) = parse_version(word)
-        {
-            let start = &file_stem[..file_stem.len() - word.len()];
-            let format_name = |other: u8| format!("{start}{}", word.replace(&number.to_string(), &other.to_string()));
-            earlier_names.extend((number.saturating_sub(EARLIER_VERSION_COUNT)..number).map(format_name));
-        }
         let given_hash = file_stem.strip_prefix('#').filter(|text| text.len() == 16 && hex::decode(text).is_ok());
         let hash = given_hash.map_or_else(|| hash_bytes(name.to_lowercase().as_bytes()), str::to_owned);
-        Self {
-            label: if file_stem.len() <= MAX_LABEL_BYTES { file_stem.to_owned() } else { format!("#{hash}") },
-            hash,
-            earlier_suffixes: earlier_names.iter().map(|name| format_name_suffix(name)).collect(),
-        }
-    }
-
-    /// Returns whether `source` has this name, apart from version marks.
-    pub fn is_shared_with(&self, source: &RowSource) -> bool {
-        match &source.name {
-            Some(name) => *name == self.hash,
-            None => self.earlier_suffixes.iter().any(|suffix| source.file.ends_with(suffix)),
-        }
+        Self { label: if file_stem.len() <= MAX_LABEL_BYTES { file_stem.to_owned() } else { format!("#{hash}") }, hash }
     }
 }
 

@@ -71,7 +71,7 @@ impl<'a> StepBuilder<'a> {
 
     /// Returns the part of a source that names the file.
     pub fn create_file_source(&self) -> RowSource {
-        let (name, label) = (Some(self.name.hash.clone()), Some(self.name.label.clone()));
+        let (name, label) = (self.name.hash.clone(), Some(self.name.label.clone()));
         RowSource { file: self.file.hash.clone(), name, label, ..RowSource::default() }
     }
 

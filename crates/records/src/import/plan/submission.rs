@@ -44,6 +44,12 @@ impl Submission {
         self.id.is_empty()
     }
 
+    /// Returns whether the entry may be a row although it has no source. Releases 0.1.0 and 0.2.0 recorded none, and derived ids
+    /// with these prefixes.
+    pub(crate) fn has_lost_source(&self) -> bool {
+        self.has_lost_id() || self.source.is_none() && ["import-", "row-"].iter().any(|it| self.id.starts_with(it))
+    }
+
     /// Returns whether the console or `submit` drew the id at random, so that no file can have it.
     pub(crate) fn has_random_id(&self) -> bool {
         let is_hexadecimal =

@@ -5,7 +5,7 @@ use slotledger_ledger::Date;
 
 use super::words::normalize_key;
 
-pub(crate) const MINUTES_PER_DAY: i32 = 24 * 60;
+const MINUTES_PER_DAY: i32 = 24 * 60;
 
 /// The minutes since midnight in the valley. A time without an offset is taken as written, as its date is.
 pub(crate) type TimeOfDay = u16;

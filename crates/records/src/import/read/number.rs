@@ -91,20 +91,14 @@ pub(crate) fn may_be_rounded(text: &str, is_stored_as_number: bool) -> bool {
 /// Statistics packages write round numbers exactly, as in `1e+05`. Spreadsheets round to a fixed number of digits, as
 /// in `1.23E+05`, which would turn one card number into another.
 fn expand_exponent(mantissa: &str, exponent: i8) -> Result<String, String> {
-    let (integer_part, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
-    let width = usize::from(exponent.unsigned_abs());
-    if exponent < 0 {
-        let digits = format!("{integer_part:0>width$}");
-        let (integer_part, shifted_digits) =
-            digits.split_at_checked(digits.len() - width).ok_or("expected decimal digits")?;
-        return Ok(format!("{integer_part}.{shifted_digits}{fraction}"));
-    }
-    if (2..width).contains(&fraction.len()) {
+    let fraction_length = mantissa.split_once(['.', ',']).map_or(0, |(_, fraction)| fraction.len());
+    if (2..usize::try_from(exponent).unwrap_or(0)).contains(&fraction_length)
+        || mantissa.len() > f64::DIGITS as usize + 1
+    {
         return Err("exponent notation may have lost digits; format the column as a number".to_owned());
     }
-    let digits = format!("{fraction:0<width$}");
-    let (shifted_digits, fraction) = digits.split_at_checked(width).ok_or("expected decimal digits")?;
-    Ok(format!("{integer_part}{shifted_digits}.{fraction}"))
+    let number = format!("{}e{exponent}", mantissa.replace(',', ".")).parse::<f64>();
+    number.map(|number| number.to_string()).map_err(|_| "expected decimal digits".to_owned())
 }
 
 fn infer_decimal_mark(text: &str) -> Result<char, String> {

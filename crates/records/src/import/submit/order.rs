@@ -138,7 +138,7 @@ impl<'a> Timeline<'a> {
             if plan.reversed_indexes.binary_search(&entry_index).is_ok() {
                 continue;
             }
-            let (row, is_live) = (rows.get(&entry_index), submission.is_live() && !submission.has_lost_id());
+            let (row, is_live) = (rows.get(&entry_index), submission.is_live() && !submission.has_lost_source());
             let is_timed = is_live && submission.submitted_on == submission.date;
             for mut line in timeline.list_moved_lines(&submission.request, submission.get_stated_date()) {
                 line.date = line.date.or(is_timed.then_some(submission.date));

@@ -5,7 +5,7 @@ use slotledger_ledger::{Answer, EntryKind, EntryRequest, Question};
 
 use super::order::{StatedRequest, Timeline, get_default_side};
 use crate::import::{
-    answers::{Answers, CountedAt, RejectedRows},
+    answers::{Answers, CountedAt, RejectedRows, create_question},
     messages::{Messages, format_list},
     plan::{
         planner::{Plan, PlanInput},
@@ -261,9 +261,5 @@ fn ask_about_rejections(rejections: Vec<String>) -> Question {
         format_list(rejections.into_iter())
     );
     let answers = [("Yes, and record these as rejected", "submit"), ("No, import nothing", "stop")];
-    Question::new(
-        "rejected_rows",
-        text,
-        answers.map(|(label, value)| Answer::new(label, json!({"rejected_rows": value}))),
-    )
+    create_question("rejected_rows", text, &answers)
 }
