@@ -52,4 +52,52 @@ on air uncompressed. The row codec now treats the facts like the submitter's nam
 The node still used 70 s of CPU against 19 s. The likely cause, which was not profiled, is that each admission executes the whole queue
 again. The preview could be kept in the view and extended by each entry.
 
-The source shrank from 8,266 to 7,467 lines, and missed its goal of 6,500. Parsing of cells, headers, workbooks and totals is more than half.
+## A corrected date, and a second equal load
+
+A file with other dates was taken for the next sheet unless its quantities recurred, so a quantity decided. A file with equal fields was
+taken for the same sheet, whatever its other cells said.
+
+| Option | Result |
+|---|---|
+| Ask if any row recurs | Misses a sheet of one row. Asks daily where a standard load arrives daily. Not built. |
+| Ask if the file was saved again since its import | Every second download of one file would ask. Not built. |
+| Ask if the file's first date is not later than the day on which the earlier sheet was booked | Chosen. 30 daily sheets ask 0 times if each is imported on its day, and once if on the next morning. |
+| Hash a row's unread cells, its time and the text around the table, but not the spelling of its fields | Chosen. A first version hashed each cell of a tally row apart, and the random histories found a wrong stock. |
+
+A sheet that equals another in every cell cannot be told from a repeated command. `--source-kind sheet` therefore books it only under a new
+name, which a repetition finds again.
+
+## The removed tests
+
+The rewrite had removed or renamed 140 tests. Those whose trigger still exists and that no other test covers came back as 32 tests. With
+the earlier reproductions on real nodes, they showed five wrong answers:
+
+- A row that inherited the number of a reversed line under `--id-prefix` was booked twice.
+- A waybill that was typed at the console was sent again by a row without an id, on another day and with another quantity.
+- An undated sheet whose rows were all cancelled passed as the next sheet, and its entries stayed.
+- A date in a totals row was dropped without a question.
+- So was a column that had values only in cancelled rows.
+
+The tests of word lists for remarks, of dates that were guessed from prose and of document numbers stay removed, with their rules.
+
+## Size
+
+`crates/records/src/import` shrank from 8,266 to 7,310 lines, and misses its goal of 6,500. Two deletions had a price:
+
+| Deletion | Lines | Price |
+|---|---|---|
+| The special cases for rows under a totals row | 160 | Eight files of the tests that were accepted are refused. Their rows add up to the subtotal by chance, or follow a last total without a figure. |
+| The ids that releases 0.1.0 and 0.2.0 derived, and a count's time from the row above | 100 | One question for such a file |
+
+The remaining 810 lines would take nearly all of the following, by estimate. Each would refuse or ask about files that are read today.
+
+| Feature | Lines |
+|---|---|
+| Number formats and strikethrough of workbooks | 150 |
+| Times of day in cells | 120 |
+| Bins | 110 |
+| The host's notes for a lost disk | 95 |
+| KoboToolbox | 90 |
+| A waybill's reference | 70 |
+| A dry run without a catalog | 70 |
+| HXL | 45 |

@@ -288,3 +288,17 @@ fn an_equal_count_of_another_month_is_not_dropped() {
         node.assert_booked(&create_file(value), &format!("{options} --matching-rows book"), &["count rice 0"]);
     }
 }
+
+#[test]
+fn an_undated_sheet_whose_rows_are_all_cancelled_is_not_the_next_sheet() {
+    for rows in ["count,rice,500,A,done\ncount,rice,700,B,done\n", "receive,rice,500,,done\n"] {
+        for options in ["", "--source-kind sheet"] {
+            let (mut node, file) = (Node::new(), format!("kind,item,qty,bin,status\n{rows}"));
+            node.import_file(&file, &format!("{options} --has-unbooked-documents false")).unwrap();
+            let file = file.replace("done", "cancelled");
+            node.assert_asked(&file, "", "source_kind", "");
+            node.import_file(&file, "--source-kind correction --changed-rows reverse").unwrap();
+            assert_eq!(node.get_change("rice"), 0, "{file}");
+        }
+    }
+}

@@ -43,6 +43,8 @@ struct Comparison {
     line_count: usize,
     /// The number of its lines that recur in the file, apart from their dates.
     shared_count: usize,
+    /// Whether a cancelled row of the file has the kind, the item and the party of one of its standing lines.
+    has_cancelled_row: bool,
     /// The last date on which one of its standing lines was booked.
     booked_on: Option<Date>,
 }
@@ -111,14 +113,14 @@ pub(super) fn choose_sheets(
         }
         return choice;
     }
-    let comparisons = compare_sheets(claims, &own_lines, name);
+    let comparisons = compare_sheets(claims, file, &own_lines, name);
     // Goods moved before their row was booked, so a sheet with later dates corrects no entry.
     let may_correct = |sheet: &Comparison| dates.first().is_some_and(|&date| Some(date) <= sheet.booked_on);
     let is_equal =
         |sheet: &Comparison| sheet.shared_count > 0 && [sheet.line_count, claims.rows.len()] == [sheet.shared_count; 2];
     let is_in_doubt = |(&index, sheet): (&usize, &Comparison)| {
-        let has_shared_row = sheet.shared_count > 0;
-        let is_subset = has_shared_row && [sheet.line_count, claims.rows.len()].contains(&sheet.shared_count);
+        let has_shared_row = sheet.shared_count > 0 || sheet.has_cancelled_row;
+        let is_subset = sheet.shared_count > 0 && [sheet.line_count, claims.rows.len()].contains(&sheet.shared_count);
         // A depot that imports each sheet on the next morning has sheets of the day on which the last was booked.
         let is_next_day = dates.first() == sheet.booked_on.as_ref() && sheet.booked_on < Some(today);
         let may_be_log = dates.is_empty() || !has_row_dates && remembered_kind.is_none();
@@ -129,7 +131,9 @@ pub(super) fn choose_sheets(
     let kind = match (answers.source_kind, remembered_kind) {
         (Some(kind), _) => Some(kind),
         (None, Some(SourceKind::Log)) if !has_row_dates => remembered_kind,
-        _ if has_only_counts => Some(SourceKind::Sheet),
+        _ if has_only_counts && !(dates.is_empty() && comparisons.values().any(|it| it.has_cancelled_row)) => {
+            Some(SourceKind::Sheet)
+        }
         (None, None) if dates.is_empty() => None,
         _ => (!comparisons.iter().any(is_in_doubt)).then_some(SourceKind::Sheet),
     };
@@ -162,11 +166,18 @@ fn compare_cells(claims: &Claims, lines: &[&BookedLine]) -> (bool, bool) {
     (!kept_hashes.is_empty(), rows.any(|row| lost_keys.contains(&get_key(&row.line))))
 }
 
-fn compare_sheets(claims: &Claims, lines: &[&BookedLine], name: &SourceName) -> FxHashMap<usize, Comparison> {
+fn compare_sheets(
+    claims: &Claims,
+    file: &FileIdentity,
+    lines: &[&BookedLine],
+    name: &SourceName,
+) -> FxHashMap<usize, Comparison> {
     let mut row_counts = FxHashMap::<_, usize>::default();
     for row in &claims.rows {
         *row_counts.entry((row.line.subject, row.line.get_base_units())).or_default() += 1;
     }
+    let cancelled_lines = file.cancelled_entries.iter().flat_map(|entry| Line::split_request(&entry.request, None));
+    let cancelled_subjects = FxHashSet::from_iter(cancelled_lines.map(|line| line.subject));
     let (mut sheets, mut line_counts) = (FxHashMap::<_, Comparison>::default(), FxHashMap::<_, usize>::default());
     for booked in lines.iter().filter(|booked| !booked.is_detached(&name.hash)) {
         let key = (booked.line.subject, booked.line.get_base_units());
@@ -176,6 +187,7 @@ fn compare_sheets(claims: &Claims, lines: &[&BookedLine], name: &SourceName) -> 
         // The user has reversed the entry of a row that the file corrects.
         sheet.line_count += usize::from(recurs || booked.submission.state != SubmissionState::Reversed);
         sheet.shared_count += usize::from(recurs);
+        sheet.has_cancelled_row |= booked.is_standing() && cancelled_subjects.contains(&booked.line.subject);
         sheet.booked_on = sheet.booked_on.max(booked.is_standing().then_some(booked.submission.date));
     }
     sheets
