@@ -50,7 +50,7 @@ impl History {
             (item.opening_stock, item.household_limit) = (1_000_000_000, Some(1000));
         }
         let directory =
-            ClusterDirectory::create(temporary_directory.path(), DEPOT_COUNT.into(), catalog.clone()).unwrap();
+            ClusterDirectory::create(temporary_directory.path(), DEPOT_COUNT.into(), catalog.clone(), &[]).unwrap();
         let keys =
             Vec::from_iter((0..DEPOT_COUNT).map(|node| load_config(&directory, node).load_secret_key().unwrap()));
         let mut rng = StdRng::seed_from_u64(1);

@@ -29,7 +29,12 @@ pub struct ClusterDirectory {
 
 impl ClusterDirectory {
     /// Creates keys, a genesis that starts today and `node_count` node directories in `path`.
-    pub fn create(path: &Path, node_count: usize, catalog: Catalog) -> anyhow::Result<Self> {
+    pub fn create(
+        path: &Path,
+        node_count: usize,
+        catalog: Catalog,
+        coordinators: &[NodeIndex],
+    ) -> anyhow::Result<Self> {
         let node_counts = MIN_NODE_COUNT..=MAX_NODE_COUNT;
         ensure!(node_counts.contains(&node_count), "the node count is {node_count}; expected {node_counts:?}");
         let path = (fs::create_dir_all(path).and_then(|()| path.canonicalize()))
@@ -42,6 +47,7 @@ impl ClusterDirectory {
         let genesis = Genesis::from_parameters(GenesisParameters {
             start_date: Date::from_unix_seconds(SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?),
             catalog,
+            coordinators: coordinators.to_vec(),
             ..GenesisParameters::from_proven_keys(&node_keys, &officer_keys, OFFICER_THRESHOLD)
         })?;
         let link_key = publish_genesis(&genesis, &path)?;
@@ -129,7 +135,7 @@ mod tests {
     #[test]
     fn key_that_has_never_voted_founds_the_ledger_after_its_first_join() {
         let temporary_directory = tempfile::tempdir().unwrap();
-        let directory = ClusterDirectory::create(temporary_directory.path(), 4, Catalog::create_sample()).unwrap();
+        let directory = ClusterDirectory::create(temporary_directory.path(), 4, Catalog::create_sample(), &[]).unwrap();
         let config = Config::load(&directory.get_node_directory(0).join(NODE_CONFIG_FILE)).unwrap();
         let public_key = &directory.genesis.committee().public_keys()[0];
         for is_founder in [true, false] {

@@ -44,6 +44,17 @@ pub enum LocalFault {
     Unheard,
 }
 
+/// What a node knows about one coordinator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct CoordinatorStatus {
+    /// The coordinator.
+    pub depot: NodeIndex,
+    /// Whether it was heard lately, and is not far behind.
+    pub is_online: bool,
+    /// The number of its recent terms in which an honest depot went without service. It is suspected unless that is 0.
+    pub failed_term_count: u32,
+}
+
 /// A snapshot of the core for `/v1/status`, `/metrics` and the console.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
@@ -77,6 +88,8 @@ pub struct Status {
     pub is_link_key_missing: bool,
     /// The nodes in whose windows invalid signatures or repair data arrived recently. This is no proof.
     pub suspects: NodeSet,
+    /// The ledger's coordinators, in the order of their turns.
+    pub coordinators: Vec<CoordinatorStatus>,
     /// The checkpoint that the node is downloading.
     pub download: Option<DownloadStatus>,
     /// The value of [`Recovery::is_disk_lost`](crate::Recovery::is_disk_lost).

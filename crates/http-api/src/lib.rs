@@ -29,6 +29,7 @@ pub use problem::ProblemDocument;
 pub use repetitions::{DateJump, DistinctFrom, Downtime, RepetitionCheck};
 pub use session::{Role, Session};
 pub use status::{
-    CoreStatus, DepotCondition, DepotHealth, DownloadProgress, HistoryGap, Membership, NodeStatus, RadioHealth,
+    CoordinatorHealth, CoreStatus, DepotCondition, DepotHealth, DownloadProgress, HistoryGap, Membership, NodeStatus,
+    RadioHealth,
 };
 pub use stocktake::{Stocktake, StocktakeRow};

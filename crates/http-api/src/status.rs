@@ -126,10 +126,26 @@ pub struct CoreStatus {
     /// The nodes in whose windows invalid data arrived recently. This is no proof.
     #[schema(value_type = Vec<u16>)]
     pub suspects: Vec<NodeIndex>,
+    /// The coordinators, in the order of their turns. Without any, elections are open.
+    #[serde(default)]
+    pub coordinators: Vec<CoordinatorHealth>,
     /// The checkpoint that the node is downloading.
     pub download: Option<DownloadProgress>,
     /// Frame counters since the boot.
     pub counters: BTreeMap<String, u64>,
+}
+
+/// What this node observes of one coordinator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CoordinatorHealth {
+    /// The coordinator's depot.
+    #[schema(value_type = u16)]
+    pub depot: NodeIndex,
+    /// Whether it was heard lately, and is not far behind.
+    pub is_online: bool,
+    /// The number of its recent terms in which this depot, or over a third of all, went without service. It is suspected
+    /// unless that is 0. This is no proof.
+    pub failed_term_count: u32,
 }
 
 /// The health of the radio.

@@ -228,6 +228,7 @@
  * @property {number} pending_count
  * @property {boolean} is_jamming_suspected
  * @property {number[]} suspects
+ * @property {{depot: number, is_online: boolean, failed_term_count: number}[]} coordinators
  * @property {Record<string, number>} counters
  * @property {{late_frame_count: number}} radio
  */

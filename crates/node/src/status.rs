@@ -93,6 +93,7 @@ fn describe_core(status: Status) -> CoreStatus {
         is_link_key_missing: status.is_link_key_missing,
         awaited_depots: status.awaited_depots.iter().collect(),
         suspects: status.suspects.iter().collect(),
+        coordinators: convert_through_json(status.coordinators),
         download: convert_through_json(status.download),
         counters: convert_through_json(status.counters),
     }

@@ -11,7 +11,7 @@ use crate::fault::FaultTable;
 use crate::files::{create_directory, read_text, write_csv, write_text};
 use crate::time::{to_microseconds, to_seconds};
 use crate::workload::read_workload;
-use crate::{Fault, FileError, HostParameters, RadioParameters, WorkloadRow};
+use crate::{Fault, FileError, HostParameters, NodeIndex, RadioParameters, WorkloadRow};
 
 pub(crate) const NODE_COUNTS: std::ops::RangeInclusive<usize> = 4..=MAX_NODE_COUNT;
 const WORKLOAD_FILE_NAME: &str = "workload.csv";
@@ -23,6 +23,8 @@ pub struct Scenario {
     pub node_count: usize,
     /// When the run ends.
     pub duration_us: i64,
+    /// The coordinators of the genesis. Without any, elections are open.
+    pub coordinators: Vec<NodeIndex>,
     /// The catalog.
     pub items: Vec<Item>,
     /// The channel.
@@ -43,6 +45,8 @@ pub(crate) struct ScenarioFile {
     pub node_count: usize,
     pub duration_s: f64,
     pub workload: PathBuf,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub coordinators: Vec<NodeIndex>,
     #[serde(default)]
     pub medium: ChannelConfig,
     #[serde(default, skip_serializing_if = "RadioParameters::is_default")]
@@ -70,6 +74,7 @@ impl Scenario {
             node_count: self.node_count,
             duration_s: to_seconds(self.duration_us),
             workload: WORKLOAD_FILE_NAME.into(),
+            coordinators: self.coordinators.clone(),
             medium: self.medium,
             radio: self.radio,
             host: self.host,
@@ -87,10 +92,14 @@ impl Scenario {
 impl ScenarioFile {
     /// Validates the file and returns its scenario, with an empty workload.
     pub(crate) fn parse(self) -> Result<Scenario, String> {
-        let Self { node_count, medium, radio, host, items, .. } = self;
+        let Self { node_count, coordinators, medium, radio, host, items, .. } = self;
         ensure!(NODE_COUNTS.contains(&node_count), "node_count is {node_count}; expected {NODE_COUNTS:?}");
         let duration_us = to_microseconds("duration_s", self.duration_s)?;
         ensure!(duration_us > 0, "duration_s must be above 0");
+        for (index, node) in coordinators.iter().enumerate() {
+            ensure!(usize::from(*node) < node_count, "coordinators has node {node}; expected below {node_count}");
+            ensure!(!coordinators[..index].contains(node), "coordinators has node {node} twice");
+        }
         medium.validate(node_count).map_err(|error| format!("medium: {error}"))?;
         radio.validate().and(host.validate()).map_err(|error| error.to_string())?;
         let faults = (self.faults.into_iter().enumerate())
@@ -98,7 +107,17 @@ impl ScenarioFile {
                 table.parse(node_count, duration_us, radio).map_err(|cause| format!("faults[{index}]: {cause}"))
             })
             .collect::<Result<_, _>>()?;
-        let scenario = Scenario { node_count, duration_us, items, medium, radio, host, faults, workload: Vec::new() };
+        let scenario = Scenario {
+            node_count,
+            duration_us,
+            coordinators,
+            items,
+            medium,
+            radio,
+            host,
+            faults,
+            workload: Vec::new(),
+        };
         scenario.create_catalog().validate().map_err(|error| format!("items: {error}"))?;
         Ok(scenario)
     }

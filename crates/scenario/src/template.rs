@@ -34,6 +34,9 @@ pub struct Template {
     path: PathBuf,
     node_count: usize,
     duration_s: u32,
+    /// A fault hits one of these only if it lists that node.
+    #[serde(default)]
+    coordinators: Vec<NodeIndex>,
     #[serde(default)]
     skew: Skew,
     max_visit_rows: Option<usize>,
@@ -150,15 +153,17 @@ impl Template {
         );
         let mut available_nodes: Vec<NodeIndex> = (0..node_count as NodeIndex).collect();
         available_nodes.shuffle(rng);
+        available_nodes.retain(|node| !self.coordinators.contains(node));
         let mut faults = Vec::new();
         for (index, fault) in self.faults.iter().enumerate() {
             faults.extend(fault.draw(&mut available_nodes, rng).map_err(|cause| format!("faults[{index}]: {cause}"))?);
         }
-        let (duration_s, Self { medium, radio, host, .. }) = (f64::from(self.duration_s), self.clone());
+        let (duration_s, Self { coordinators, medium, radio, host, .. }) = (f64::from(self.duration_s), self.clone());
         ScenarioFile {
             node_count,
             duration_s,
             workload: PathBuf::new(),
+            coordinators,
             medium,
             radio,
             host,

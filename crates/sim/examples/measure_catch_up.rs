@@ -57,6 +57,7 @@ fn main() {
     let empty_scenario = Scenario {
         node_count: NODE_COUNT,
         duration_us: i64::from(MAX_DURATION_S) * SECOND_US,
+        coordinators: Vec::new(),
         items: create_catalog(),
         medium: Default::default(),
         radio: Default::default(),

@@ -21,6 +21,7 @@ fn measure_latency(strategy: Strategy, selection: NodeSelection, node_count: usi
     let mut scenario = Scenario {
         node_count,
         duration_us: DURATION_S * SECOND_US,
+        coordinators: Vec::new(),
         items: create_catalog(),
         medium: Default::default(),
         radio: Default::default(),

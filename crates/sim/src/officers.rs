@@ -10,7 +10,7 @@ use slotledger_ledger::{
 
 use crate::simulation::{Simulation, create_officer_key};
 
-/// What the officers want. Each change but `SetWeight` and `AdvanceDate` rotates the link key.
+/// What the officers want. Each change of the committee or of a key rotates the link key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
     /// Replace only the link key.
@@ -27,6 +27,8 @@ pub enum Change {
     SuspendRange(NodeIndex, NodeIndex),
     /// Resume this depot.
     Resume(NodeIndex),
+    /// Make the depots from the first index to the second the coordinators.
+    SetCoordinators(NodeIndex, NodeIndex),
     /// Add the first node that is outside the committee.
     AddDepot,
 }
@@ -113,6 +115,7 @@ fn sign_change(simulation: &mut Simulation, ledger: &Ledger, change: Change) -> 
             let depots = vec![DepotWeight { depot, weight: 1 }];
             Operation::ResumeDepots { rotation: seal_key(committee.resume_depots(&depots)?), depots }
         }
+        Change::SetCoordinators(first, last) => Operation::SetCoordinators { depots: Vec::from_iter(first..=last) },
         Change::AddDepot => {
             let key = ProvenKey::new(&simulation.hosts[committee.node_count()].secret_key);
             Operation::AddDepot { key, rotation: seal_key(committee.add_depot(key.public_key)?) }

@@ -15,7 +15,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::{iter, thread};
 
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::NodeIndex;
@@ -77,6 +77,7 @@ impl Case {
         let mut scenario = Scenario {
             node_count,
             duration_us: i64::from(SAFETY_PHASE_S + LIVENESS_PHASE_S) * SECOND_US,
+            coordinators: Vec::new(),
             items: create_catalog().into_iter().take(5).collect(),
             medium: draw_medium(rng),
             radio: Default::default(),
@@ -133,6 +134,11 @@ impl Case {
         };
         let record_faults =
             (0..node_count).map(|_| if rng.random() { RecordFault::Image } else { RecordFault::None }).collect();
+        if rng.random() {
+            let founder_count = node_count - settings.outside_node_count;
+            let coordinator_count = rng.random_range(1..=founder_count.min(5));
+            scenario.coordinators = (0..founder_count as NodeIndex).choose_multiple(rng, coordinator_count);
+        }
         Self {
             scenario,
             settings,

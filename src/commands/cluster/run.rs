@@ -50,7 +50,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 .tempdir_in(output_directory)
         })
         .with_context(|| format!("cannot write to the output directory {}", output_directory.display()))?;
-    let directory = ClusterDirectory::create(work_directory.path(), scenario.node_count, scenario.create_catalog())?;
+    let directory = ClusterDirectory::create(
+        work_directory.path(),
+        scenario.node_count,
+        scenario.create_catalog(),
+        &scenario.coordinators,
+    )?;
     let options = ClusterOptions {
         program: std::env::current_exe()?,
         base_port: arguments.base_port,

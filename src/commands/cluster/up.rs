@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use slotledger_cluster::{Cluster, ClusterDirectory, ClusterOptions};
+use slotledger_crypto::NodeIndex;
 use slotledger_ledger::Catalog;
 
 use crate::output::{print_diagnostic, print_line};
@@ -26,6 +27,9 @@ pub struct Arguments {
     /// The number of nodes of a new cluster [default: 150]
     #[arg(long = "nodes", value_name = "COUNT")]
     node_count: Option<usize>,
+    /// The indexes of a new cluster's coordinators, which lead in turn [default: none, so elections are open]
+    #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
+    coordinators: Vec<NodeIndex>,
     /// The medium's UDP port; node i serves HTTP on PORT + 1 + i. 0 selects free ports
     #[arg(long, value_name = "PORT", default_value_t = 7000)]
     base_port: u16,
@@ -46,12 +50,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             path,
             arguments.node_count.unwrap_or(DEFAULT_NODE_COUNT),
             Catalog::create_sample(),
+            &arguments.coordinators,
         )?,
     };
     let node_count = directory.node_count();
     ensure!(
         arguments.node_count.is_none_or(|requested_count| requested_count == node_count),
         "{} holds a cluster of {node_count} nodes; omit --nodes or use a new directory",
+        path.display()
+    );
+    ensure!(
+        arguments.coordinators.is_empty() || arguments.coordinators == directory.genesis().parameters().coordinators,
+        "{} holds a cluster with other coordinators; omit --coordinators or use a new directory",
         path.display()
     );
     let mut options = ClusterOptions::new(std::env::current_exe()?, arguments.loss, arguments.time_scale);

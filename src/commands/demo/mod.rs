@@ -20,6 +20,8 @@ use crate::shutdown::ShutdownSignal;
 
 /// The channel time that the nodes get to become ready, and that the last entry gets to commit.
 const PHASE_TIMEOUT_US: i64 = 180 * SECOND_US;
+/// The first depots are the coordinators: this many, but at most half.
+const COORDINATOR_COUNT: u16 = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Run a cluster in a temporary directory, with generated traffic and live progress
@@ -52,7 +54,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let shutdown = ShutdownSignal::register()?;
     let Arguments { node_count, loss, rate_per_s, duration_s, .. } = arguments;
     let temporary_directory = tempfile::Builder::new().prefix("slotledger-demo-").tempdir()?;
-    let directory = ClusterDirectory::create(temporary_directory.path(), node_count, Catalog::create_sample())?;
+    let coordinators = Vec::from_iter((0..COORDINATOR_COUNT).take(node_count / 2));
+    let directory =
+        ClusterDirectory::create(temporary_directory.path(), node_count, Catalog::create_sample(), &coordinators)?;
     let core_count = thread::available_parallelism()?.get();
     let time_scale = arguments
         .time_scale
@@ -102,6 +106,7 @@ fn generate_traffic(node_count: usize, phase: LoadPhase) -> Vec<WorkloadRow> {
     let scenario = Scenario {
         node_count,
         duration_us: i64::from(phase.until_s) * SECOND_US,
+        coordinators: Vec::new(),
         items: Catalog::create_sample().items.into_iter().filter(|item| !item.is_lot_tracked).collect(),
         medium: Default::default(),
         radio: Default::default(),

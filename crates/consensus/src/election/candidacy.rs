@@ -1,5 +1,6 @@
 //! This node's own part in the succession: its ticket, its bids, its rest and its absence (rules L2, L4 and L6).
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rand::Rng;
@@ -10,8 +11,8 @@ use slotledger_link::{GridTime, LocalTime};
 
 use super::absence::Absence;
 use super::leadership::Leadership;
-use super::lottery::{BID_SLOTS, Bids, LOTTERY_SLOTS, Lottery, is_ticket_low, list_bid_windows};
-use super::vacancy::{FIRST_PLAN_SLOTS, Vacancy};
+use super::lottery::{BID_SLOTS, Bids, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS, is_ticket_low, list_bid_windows};
+use super::vacancy::{FIRST_PLAN_SLOTS, HEAD_START_SLOTS, Vacancy, VacancyCause};
 use crate::signer::Signer;
 use crate::statement::get_ticket_message;
 use crate::timing::{Slot, Timing};
@@ -19,6 +20,10 @@ use crate::wire::{Bid, Claim, Draw};
 
 /// After a term, a node rests until the airtime of that term is this share of the time.
 const MAX_DUTY_PERCENT: i64 = 1;
+/// A coordinator leaves its turns unused after this airtime within an hour. With that term and its duties as a follower, it stays
+/// below the band's limit of 360 s.
+const MAX_HOURLY_AIRTIME_US: u64 = 300_000_000;
+const MINUTE_US: i64 = 60_000_000;
 
 /// What a node does in one slot of a vacancy.
 pub enum Action {
@@ -34,19 +39,33 @@ pub struct Candidacy {
     ticket: Option<(Draw, Option<Signature>)>,
     /// Until when this node leaves the lead to others, to limit its duty cycle.
     rest_end: LocalTime,
+    total_airtime_us: u64,
+    /// The node's total airtime at the start of each minute of the last hour.
+    airtime_samples: VecDeque<(LocalTime, u64)>,
     absence: Absence,
     /// The last slot of a vacancy in which traffic kept the candidates from starting.
     traffic_slot: Slot,
+    /// The slot before which this node leaves its turn as a coordinator unused.
+    backoff_end: Slot,
 }
 
 impl Candidacy {
     pub fn new(index: NodeIndex, now: LocalTime) -> Self {
-        Self { index, ticket: None, rest_end: now, absence: Absence::None, traffic_slot: 0 }
+        Self {
+            index,
+            ticket: None,
+            rest_end: now,
+            total_airtime_us: 0,
+            airtime_samples: VecDeque::new(),
+            absence: Absence::None,
+            traffic_slot: 0,
+            backoff_end: 0,
+        }
     }
 
     /// Forgets the slots of the previous grid.
     pub fn record_new_grid(&mut self) {
-        (self.absence, self.traffic_slot) = (Absence::None, 0);
+        (self.absence, self.traffic_slot, self.backoff_end) = (Absence::None, 0, 0);
     }
 
     pub fn absence(&self) -> Absence {
@@ -64,6 +83,22 @@ impl Candidacy {
 
     pub fn is_resting(&self, now: LocalTime) -> bool {
         now < self.rest_end
+    }
+
+    /// Records the node's `total_airtime_us` since its boot.
+    pub fn record_airtime(&mut self, total_airtime_us: u64, now: LocalTime) {
+        self.total_airtime_us = total_airtime_us;
+        if self.airtime_samples.back().is_none_or(|&(time, _)| now - time >= MINUTE_US) {
+            self.airtime_samples.push_back((now, total_airtime_us));
+            self.airtime_samples.retain(|&(time, _)| now - time <= 61 * MINUTE_US);
+        }
+    }
+
+    /// Returns whether a further term would fit in the hourly duty cycle.
+    pub fn has_airtime(&self) -> bool {
+        self.airtime_samples
+            .front()
+            .is_none_or(|(_, airtime_us)| self.total_airtime_us - airtime_us < MAX_HOURLY_AIRTIME_US)
     }
 
     /// Makes this node rest after a term with `airtime_us`, as long as enough others are left to lead meanwhile.
@@ -90,6 +125,28 @@ impl Candidacy {
         }
     }
 
+    /// Returns whether this node starts in `slot` of `vacancy` as a coordinator or the guest. It has one chance, since
+    /// the nodes disagree on the start of an older vacancy.
+    fn is_turn_due(&self, leadership: &Leadership, vacancy: &Vacancy, slot: Slot) -> bool {
+        let Some(delay_slots) =
+            leadership.find_reserved_delay(self.index).filter(|_| slot >= self.backoff_end && self.has_airtime())
+        else {
+            return false;
+        };
+        match (slot.checked_sub(vacancy.get_first_slot() + delay_slots), delay_slots, vacancy.cause) {
+            // The last term has certainly ended, so any traffic is hostile.
+            (Some(0), 0, VacancyCause::Release) | (Some(PERIOD_SLOTS), 0, VacancyCause::Complaint) => true,
+            (Some(0..HEAD_START_SLOTS), 0, _) => !leadership.is_busy(GridTime::of_slot(slot)),
+            (Some(0..FIRST_PLAN_SLOTS), _, _) => !leadership.was_busy_lately(slot),
+            _ => false,
+        }
+    }
+
+    /// Records that too few nodes have followed this node's trial in `slot`. A leader may hide from it for a whole turn.
+    pub fn record_failed_trial(&mut self, slot: Slot, timing: &Timing) {
+        self.backoff_end = slot + timing.get_max_lease_slots();
+    }
+
     /// Returns this node's action in `slot` of `vacancy`. `may_stand` tells whether it is fit to lead.
     pub fn select_action(
         &self,
@@ -98,6 +155,11 @@ impl Candidacy {
         slot: Slot,
         may_stand: impl FnOnce() -> bool,
     ) -> Option<Action> {
+        if self.is_turn_due(leadership, vacancy, slot) {
+            let claim =
+                Claim { term: vacancy.term.unwrap_or(0), start: slot, pace: leadership.get_pace(slot).to_wire() };
+            return may_stand().then_some(Action::Claim(claim));
+        }
         let (time, is_standby) = (GridTime::of_slot(slot), vacancy.standby == Some(self.index));
         let is_ordered = leadership.is_ordered(slot);
         let turn =

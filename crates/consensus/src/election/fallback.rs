@@ -76,6 +76,13 @@ impl FallbackOrder {
         self.find_turn(candidate, slot, 0, node_count).is_some_and(|(rank, _)| rank <= 1)
     }
 
+    /// Returns the node at `index` in the order of the epoch of `slot`.
+    pub fn get_candidate(&self, slot: Slot, index: Slot, node_count: usize) -> NodeIndex {
+        let number =
+            hash_to_number(&[&self.key[..], &(slot / EPOCH_SLOTS).to_le_bytes(), &index.to_le_bytes()].concat());
+        (number as usize % node_count) as NodeIndex
+    }
+
     /// Returns how many candidates precede `candidate` in the epoch of `slot`, and from when it may fill a vacancy that
     /// is open from `vacancy_start`. Each candidate has one period in which to start.
     pub fn find_turn(
@@ -87,10 +94,7 @@ impl FallbackOrder {
     ) -> Option<(Slot, Slot)> {
         let epoch = slot / EPOCH_SLOTS;
         let former_leaders = if self.former_leaders.0 == epoch { self.former_leaders.1 } else { NodeSet::new() };
-        let get_candidate = |index: Slot| {
-            let number = hash_to_number(&[&self.key[..], &epoch.to_le_bytes(), &index.to_le_bytes()].concat());
-            (number as usize % node_count) as NodeIndex
-        };
+        let get_candidate = |index| self.get_candidate(slot, index, node_count);
         let mut candidates =
             (0..EPOCH_SLOTS / PERIOD_SLOTS).map(get_candidate).filter(|&node| !former_leaders.contains(node));
         let rank = candidates.position(|node| node == candidate)? as Slot;

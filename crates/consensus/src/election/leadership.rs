@@ -1,11 +1,12 @@
 //! Who may schedule the lent time: leases, complaints, and the succession after a vacancy (rules L1 to L7).
 
-use slotledger_crypto::{Digest, NodeIndex};
+use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 use slotledger_link::GridTime;
 
 use super::fallback::FallbackOrder;
 use super::lottery::{Bids, LOTTERY_SLOTS, PERIOD_SLOTS};
 use super::pace::Pace;
+use super::roster::Roster;
 use super::standby::{Ending, is_choice_plausible, is_promotion_due, select_standby};
 use super::term::{Term, is_recall};
 use super::traffic::Traffic;
@@ -37,6 +38,9 @@ pub struct Leadership {
     /// The last term in which this node, as the standby, has started a second trial.
     retried_term: Option<u32>,
     fallback: FallbackOrder,
+    roster: Roster,
+    /// The slot from which every term has been a coordinator's, and has ended early.
+    dispute_start: Slot,
     /// The number of consecutive terms that this node has ended as a censorship observer.
     starvation_term_count: u8,
     vacancy: Option<Vacancy>,
@@ -67,8 +71,16 @@ impl Leadership {
             extension_slots: 0,
             retried_term: None,
             fallback: FallbackOrder::new(now.slot()),
+            roster: Roster::default(),
+            dispute_start: now.slot(),
             starvation_term_count: 0,
-            vacancy: Some(Vacancy { start: now.slot(), cause: VacancyCause::Expiry, term: None, standby: None }),
+            vacancy: Some(Vacancy {
+                start: now.slot(),
+                cause: VacancyCause::Expiry,
+                term: None,
+                standby: None,
+                reserved_slots: 0,
+            }),
             previous_cause: None,
             bids: Bids::default(),
             frame_time: now,
@@ -88,6 +100,52 @@ impl Leadership {
     /// Loads the key of the fallback order from the block at `key_height`, if that has changed (rule L6).
     pub fn update_order_key(&mut self, key_height: u64, load_key: impl FnOnce(u64) -> Digest) {
         self.fallback.update_key(key_height, load_key);
+    }
+
+    /// Returns this node's view of the coordinators.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Sets the ledger's `coordinators`, of which `online_nodes` were heard lately.
+    pub fn update_roster(&mut self, coordinators: Vec<NodeIndex>, online_nodes: NodeSet) {
+        self.roster.update(coordinators, online_nodes);
+    }
+
+    /// Returns the node that leads before the next coordinator, since the terms have been short for minutes.
+    fn find_guest(&self) -> Option<NodeIndex> {
+        let tenure = self.tenure().filter(|tenure| self.roster.contains(tenure.leader))?;
+        let is_due = tenure.start > self.dispute_start + self.timing.get_guest_interval_slots();
+        let mut candidates =
+            (0..8).map(|index| self.fallback.get_candidate(tenure.start, index, self.timing.node_count()));
+        candidates.find(|&node| is_due && !self.roster.contains(node))
+    }
+
+    /// Returns the delay after which `candidate` may fill the next vacancy, if it is a coordinator or the guest.
+    pub fn find_reserved_delay(&self, candidate: NodeIndex) -> Option<Slot> {
+        let (turns, _) = self.roster.list_turns(self.find_guest());
+        turns.into_iter().find(|&(node, _)| node == candidate).map(|(_, delay_slots)| delay_slots)
+    }
+
+    /// Returns the first of those candidates.
+    pub fn find_next_leader(&self) -> Option<NodeIndex> {
+        let (turns, _) = self.roster.list_turns(self.find_guest());
+        turns.into_iter().rfind(|&(_, delay_slots)| delay_slots == 0).map(|(node, _)| node)
+    }
+
+    /// Returns the time of that vacancy in which no election starts.
+    fn get_reserved_slots(&self) -> Slot {
+        self.roster.list_turns(self.find_guest()).1
+    }
+
+    /// Returns whether the last leader has released the channel, and no successor is known yet.
+    pub fn is_handover_due(&self) -> bool {
+        self.vacancy.is_some_and(|vacancy| vacancy.cause == VacancyCause::Release)
+    }
+
+    /// Returns whether the current leader is a coordinator or the standby.
+    pub fn is_leader_named(&self) -> bool {
+        self.tenure().is_some_and(|tenure| is_recall(&tenure) || self.roster.contains(tenure.leader))
     }
 
     /// Returns whether the fallback order has replaced the lottery in `slot`.
@@ -160,6 +218,11 @@ impl Leadership {
         self.is_busy(now) || has_missed_term && now.slot() < self.traffic.get_dense_slot() + 3 * PERIOD_SLOTS
     }
 
+    /// Returns whether the lent time was busy within a period before `slot`.
+    pub fn was_busy_lately(&self, slot: Slot) -> bool {
+        slot < self.traffic.get_dense_slot() + PERIOD_SLOTS
+    }
+
     /// Returns whether a certificate confirms the current term.
     pub fn is_certified(&self) -> bool {
         self.lease.zip(self.tenure()).is_some_and(|((lease, _), tenure)| lease.is_same_term(&tenure))
@@ -191,8 +254,14 @@ impl Leadership {
         let Some(term) = &mut self.term else { return };
         term.has_unserved_depots |= is_censorship_observer;
         // Liars can stage starvation under every leader, so after a few such terms the next has its least length.
-        let is_censorship_observer = is_censorship_observer && self.starvation_term_count < MAX_STARVATION_TERM_COUNT;
-        term.start_notice(slot, is_censorship_observer, self.extension_slots, &self.timing);
+        let is_censorship_observer = is_censorship_observer
+            && self.starvation_term_count < MAX_STARVATION_TERM_COUNT
+            && !self.roster.is_active();
+        let min_term_slots = match self.roster.is_active() {
+            true => term.first_pace.get_turn_slots(&self.timing),
+            false => self.timing.get_contested_term_slots(),
+        };
+        term.start_notice(slot, is_censorship_observer, min_term_slots, self.extension_slots, &self.timing);
     }
 
     /// Returns whether a node has complained in the current term.
@@ -237,7 +306,7 @@ impl Leadership {
     pub fn get_common_lease_end(&self, slot: Slot, pace: Pace, proposal_bytes: usize) -> Slot {
         let Some(tenure) = self.tenure() else { return 0 };
         let extension_slots = self.timing.get_extension_slots(proposal_bytes);
-        let lease_slots = match self.is_established(slot) || is_recall(&tenure) {
+        let lease_slots = match self.is_established(slot) || self.is_leader_named() {
             true => pace.get_long_lease_slots(&self.timing) + extension_slots,
             false => pace.get_short_lease_slots() + 2 * extension_slots / 3,
         };
@@ -285,14 +354,19 @@ impl Leadership {
         if !is_plausible || self.lease.is_some_and(|(known, _)| (known.start, known.end) >= (lease.start, lease.end)) {
             return false;
         }
-        if lease.end > lease.start + self.timing.get_contested_term_slots() - PERIOD_SLOTS {
+        let is_coordinator = self.roster.contains(lease.leader);
+        if is_coordinator || lease.end > lease.start + self.timing.get_contested_term_slots() - PERIOD_SLOTS {
             self.fallback.record_service(lease.end);
+        }
+        if !is_coordinator || now.slot() > lease.start + self.timing.get_contested_term_slots() {
+            self.dispute_start = self.dispute_start.max(lease.end);
         }
         let ending = self.lease.filter(|(known, _)| known.is_same_term(&lease)).map(|(_, ending)| ending);
         self.lease = Some((lease, ending.unwrap_or(Ending::Unproven)));
         match &mut self.term {
             Some(term) if term.tenure.is_same_term(&lease) => {
                 term.tenure = Lease { end: lease.end.max(term.tenure.end), ..lease };
+                self.roster.record_tenure(&lease);
                 term.work.1 += self.round_slots + self.extension_slots * 3 / 4;
                 if term.notice_end.is_none() && now.slot() > term.work.0 + self.timing.get_short_term_slots() {
                     term.work = (now.slot(), PERIOD_SLOTS);
@@ -345,6 +419,10 @@ impl Leadership {
     pub fn start_term(&mut self, tenure: Lease, now: GridTime) {
         self.previous_cause = self.get_vacancy(now.slot() + 1).map(|vacancy| vacancy.cause);
         self.fallback.record_term(tenure.leader, tenure.start);
+        if self.find_guest().is_some() {
+            self.dispute_start = tenure.start;
+        }
+        self.roster.record_tenure(&tenure);
         let had_starved_depots = self.term.is_some_and(|term| term.has_starved_depots);
         if self.is_certified_before(&tenure) {
             self.starvation_term_count =
@@ -372,7 +450,7 @@ impl Leadership {
             ending if self.is_certified() => ending,
             ending => ending.min(Ending::Unproven),
         };
-        self.next_standby = select_standby(&term.tenure, ending);
+        self.next_standby = select_standby(&term.tenure, ending).filter(|_| !self.roster.contains(term.tenure.leader));
         if let Some((_, known)) = self.lease.as_mut().filter(|(lease, _)| lease.is_same_term(&term.tenure)) {
             *known = ending;
         }
@@ -386,19 +464,31 @@ impl Leadership {
             self.resume_term(now);
             return true;
         }
-        let is_entitled =
-            |claim: &&Claim| self.find_claim(leader, claim.start, now.slot()).is_some_and(|own| own.term == claim.term);
+        let is_entitled = |claim: &&Claim| {
+            self.has_reserved_turn(leader, claim.start, now.slot())
+                || self.find_claim(leader, claim.start, now.slot()).is_some_and(|own| own.term == claim.term)
+        };
         let claim = claim.filter(|claim| claim.start <= start.slot()).filter(is_entitled);
         claim.inspect(|claim| self.start_term(self.get_trial(leader, claim), now)).is_some()
+    }
+
+    /// Returns whether the turn of `candidate`, as a coordinator or the guest, has come in `current_slot`, for a term from `slot`.
+    fn has_reserved_turn(&self, candidate: NodeIndex, slot: Slot, current_slot: Slot) -> bool {
+        self.vacancy.zip(self.find_reserved_delay(candidate)).is_some_and(|(vacancy, delay_slots)| {
+            slot + PERIOD_SLOTS >= vacancy.start
+                && (delay_slots == 0 || current_slot + PERIOD_SLOTS / 2 >= vacancy.get_first_slot() + delay_slots)
+        })
     }
 
     /// Returns the claim by which `candidate` may lead from `slot`, as seen in `current_slot`: as the standby, as a
     /// lottery's winner, or by the fallback order.
     pub fn find_claim(&self, candidate: NodeIndex, slot: Slot, current_slot: Slot) -> Option<Claim> {
         let create_claim = |term| Claim { term, start: slot, pace: self.get_pace(slot).to_wire() };
+        let vacancy = self.vacancy?;
         // The standby waits until the last leader's traffic has ended, so it may start at any time.
-        let recall =
-            self.vacancy.filter(|vacancy| vacancy.standby == Some(candidate) && slot + PERIOD_SLOTS >= vacancy.start);
+        let recall = Some(vacancy).filter(|vacancy| {
+            vacancy.standby == Some(candidate) && slot + PERIOD_SLOTS >= vacancy.start + vacancy.reserved_slots
+        });
         if let Some(vacancy) = recall {
             return vacancy.term.map(create_claim);
         }
@@ -409,7 +499,7 @@ impl Leadership {
                 return turn.map(|_| create_claim(slot / PERIOD_SLOTS));
             }
         }
-        let lottery = self.vacancy?.get_lottery(slot).filter(|lottery| slot == lottery.start + LOTTERY_SLOTS)?;
+        let lottery = vacancy.get_lottery(slot).filter(|lottery| slot == lottery.start + LOTTERY_SLOTS)?;
         let (Draw::Term(term) | Draw::Period(term)) = lottery.draw;
         (self.bids.find_lowest(lottery.draw)?.candidate == candidate).then(|| create_claim(term))
     }
@@ -419,6 +509,9 @@ impl Leadership {
         let Some(((lease, ending), tenure)) = self.lease.zip(self.tenure()) else { return true };
         let short_term_slots = self.timing.get_short_term_slots();
         standby == tenure.standby
+            // `Roster::list_turns` ignores a successor that a coordinator may not name.
+            || self.roster.contains(tenure.leader)
+            || standby.is_none() && self.roster.contains(lease.leader)
             || !self.is_certified()
                 && (tenure.start > lease.end + short_term_slots
                     || is_choice_plausible(
@@ -448,7 +541,8 @@ impl Leadership {
             pace: pace.to_wire(),
         };
         // The standby follows a failure, after which it may first have to fetch a block and serve it.
-        let is_standby = self.vacancy.is_some_and(|vacancy| vacancy.standby == Some(candidate));
+        let is_standby =
+            self.roster.contains(candidate) || self.vacancy.is_some_and(|vacancy| vacancy.standby == Some(candidate));
         let trial_slots = pace.get_trial_slots() + if is_standby { 2 * pace.to_slots() } else { 0 };
         Lease { end: claim.start.saturating_add(trial_slots), ..trial }
     }
@@ -482,6 +576,7 @@ impl Leadership {
             cause: VacancyCause::Silence,
             term,
             standby,
+            reserved_slots: if retry.is_some() { 0 } else { self.get_reserved_slots() },
         });
     }
 
@@ -499,8 +594,17 @@ impl Leadership {
         let min_start = (self.joined_start + 1).max(self.lease.map_or(0, |(lease, _)| lease.start));
         let is_known = self.tenure().is_some_and(|own| own.is_same_term(&tenure));
         // Liars need only one honest vote to seem supported, which must not let them pass the channel on for ever.
-        let is_in_turn = !self.is_ordered(tenure.start)
-            || self.fallback.may_lead(tenure.leader, tenure.start, self.timing.node_count());
+        let is_open =
+            !self.roster.is_active() || self.vacancy.is_some_and(|vacancy| now.slot() >= vacancy.get_recall_slot());
+        let is_in_turn = if self.roster.contains(tenure.leader) || self.find_guest() == Some(tenure.leader) {
+            is_open
+                || self.find_next_leader() == Some(tenure.leader)
+                || self.is_leader_gone(now) && self.tenure().is_none_or(|own| own.leader != tenure.leader)
+        } else {
+            is_open
+                && (!self.is_ordered(tenure.start)
+                    || self.fallback.may_lead(tenure.leader, tenure.start, self.timing.node_count()))
+        };
         if !is_known && is_in_turn && tenure.start >= min_start && (tenure.start..tenure.end).contains(&now.slot()) {
             self.start_term(
                 Lease { end: tenure.end.min(now.slot() + self.timing.get_max_lease_slots()), ..tenure },
@@ -508,6 +612,11 @@ impl Leadership {
             );
             self.joined_start = tenure.start;
         }
+    }
+
+    /// Returns whether the last plan that this node obeyed has had no successor for longer than a silence timeout.
+    fn is_leader_gone(&self, now: GridTime) -> bool {
+        now.slot() > self.plan_end.slot() + self.timing.get_silence_slots() + FIRST_PLAN_SLOTS
     }
 
     /// Records the end of a plan that this node obeys.
@@ -519,8 +628,9 @@ impl Leadership {
     /// never does so for two terms in a row.
     pub fn join_trial(&mut self, candidate: NodeIndex, claim: &Claim, now: GridTime) {
         let trial = self.get_trial(candidate, claim);
-        let is_leader_gone = now.slot() > self.plan_end.slot() + self.timing.get_silence_slots() + FIRST_PLAN_SLOTS;
-        if is_leader_gone && self.term.is_none_or(|term| !term.is_joined_on_trust && term.tenure.leader != candidate) {
+        if self.is_leader_gone(now)
+            && self.term.is_none_or(|term| !term.is_joined_on_trust && term.tenure.leader != candidate)
+        {
             self.join_term(trial, now);
             self.term.iter_mut().for_each(|term| term.is_joined_on_trust = term.tenure.is_same_term(&trial));
         }
@@ -558,9 +668,11 @@ impl Leadership {
                         && ending >= Ending::Adequate
                         && is_promotion_due(&lease, ending.max(Ending::Good))
                 });
+            let is_replaced = is_replaced || self.roster.contains(tenure.leader);
             let standby =
                 tenure.standby.map(|standby| standby.node).filter(|&node| node != tenure.leader && !is_replaced);
-            Some(Vacancy { start, cause, term: Some(tenure.term.wrapping_add(1)), standby })
+            let (term, reserved_slots) = (Some(tenure.term.wrapping_add(1)), self.get_reserved_slots());
+            Some(Vacancy { start, cause, term, standby, reserved_slots })
         };
         self.vacancy.or_else(predict_vacancy).filter(|vacancy| vacancy.start <= slot)
     }

@@ -6,7 +6,9 @@ pub(crate) mod fallback;
 pub mod leadership;
 pub mod lottery;
 pub mod pace;
+pub mod roster;
 mod standby;
+pub mod suspicion;
 pub(crate) mod term;
 #[cfg(test)]
 mod tests;

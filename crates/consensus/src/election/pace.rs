@@ -59,6 +59,11 @@ impl Pace {
         (3 * self.0 + MARGIN_SLOTS).max(timing.get_max_lease_slots())
     }
 
+    /// Returns the length of a contested term while a coordinator is online.
+    pub fn get_turn_slots(self, timing: &Timing) -> Slot {
+        4 * self.0 + timing.get_ordinary_pace_slots()
+    }
+
     /// Returns the age from which a complaint can be about a term's own leader (rule C3).
     pub fn get_grace_slots(self) -> Slot {
         5 * self.0 / 2

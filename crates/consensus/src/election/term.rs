@@ -56,17 +56,22 @@ impl Term {
     }
 
     /// Starts or shortens the notice for a complaint in `slot`. The latest block lengthens a round by `extension_slots`.
-    pub fn start_notice(&mut self, slot: Slot, is_censorship_observer: bool, extension_slots: Slot, timing: &Timing) {
+    /// Unless this node `is_censorship_observer`, the term lasts `min_term_slots`.
+    pub fn start_notice(
+        &mut self,
+        slot: Slot,
+        is_censorship_observer: bool,
+        min_term_slots: Slot,
+        extension_slots: Slot,
+        timing: &Timing,
+    ) {
         if slot >= self.tenure.start + self.first_pace.get_grace_slots().min(timing.get_service_slots()) {
             let pace = Pace::new(self.tenure.pace, timing);
             let (min_end, notice_slots) = match is_censorship_observer {
                 // A standby inherits the backlog of the leader before it, which looks like starvation.
                 true if is_recall(&self.tenure) => (self.tenure.start + timing.get_short_term_slots(), pace.to_slots()),
                 true => (0, pace.to_slots()),
-                false => (
-                    self.tenure.start + timing.get_contested_term_slots(),
-                    pace.get_notice_slots() + extension_slots / 2,
-                ),
+                false => (self.tenure.start + min_term_slots, pace.get_notice_slots() + extension_slots / 2),
             };
             let end = (slot + notice_slots).max(min_end).next_multiple_of(PERIOD_SLOTS);
             self.has_starved_depots |= is_censorship_observer;

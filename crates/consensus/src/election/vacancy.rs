@@ -8,8 +8,8 @@ use crate::wire::Draw;
 
 /// The time in which a candidate's first plan arrives.
 pub const FIRST_PLAN_SLOTS: Slot = 4;
-/// The head start of the standby, in which it can repeat a lost plan.
-const HEAD_START_SLOTS: Slot = 2 * PERIOD_SLOTS;
+/// The head start of the next coordinator or the standby, in which it can repeat a lost plan.
+pub const HEAD_START_SLOTS: Slot = 2 * PERIOD_SLOTS;
 
 /// The reason why the channel has no leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,12 +35,19 @@ pub struct Vacancy {
     pub term: Option<u32>,
     /// The node that may take the channel without a lottery.
     pub standby: Option<NodeIndex>,
+    /// The time in which only coordinators may start.
+    pub reserved_slots: Slot,
 }
 
 impl Vacancy {
-    /// Returns when the standby starts. The last leader may have heard a complaint a period later than this node.
-    pub fn get_recall_slot(&self) -> Slot {
+    /// Returns when the first candidate starts. The last leader may have heard a complaint a period later than this node.
+    pub fn get_first_slot(&self) -> Slot {
         self.start + if self.cause == VacancyCause::Complaint { PERIOD_SLOTS } else { 0 }
+    }
+
+    /// Returns when the standby starts.
+    pub fn get_recall_slot(&self) -> Slot {
+        self.get_first_slot() + self.reserved_slots
     }
 
     /// Returns when the standby's head start ends.
@@ -54,7 +61,7 @@ impl Vacancy {
         let first_start = self.get_open_slot();
         let period = slot / PERIOD_SLOTS;
         // After a complaint, nodes may disagree on the start by a whole period.
-        let has_term_draw = self.cause != VacancyCause::Complaint && self.standby.is_none();
+        let has_term_draw = first_start == self.start;
         if period * PERIOD_SLOTS >= first_start + if has_term_draw { LOTTERY_SLOTS + FIRST_PLAN_SLOTS } else { 0 } {
             return Some(Lottery { draw: Draw::Period(period), start: period * PERIOD_SLOTS });
         }

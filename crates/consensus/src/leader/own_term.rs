@@ -8,10 +8,9 @@ use super::context::Context;
 use super::state::Leader;
 use crate::active_plan::ActivePlan;
 use crate::batch::{ChunkSpec, OfferedBatch, PairKey};
-use crate::election::term::is_recall;
 use crate::schedule::{Duty, Schedule};
 use crate::timing::SLOT_US;
-use crate::wire::{Lease, Plan, Progress, UnscheduledBatch};
+use crate::wire::{Claim, Lease, Plan, Progress, UnscheduledBatch};
 
 /// The time that the last frame of a plan needs to reach the core.
 const RECEPTION_DELAY_US: i64 = 2_000;
@@ -25,6 +24,8 @@ const MIN_PROBE_COUNT: usize = 3;
 const MAX_UNANSWERED_COUNT: usize = 3;
 /// This many frames outside the windows of a plan show that another leader's plan runs.
 const MIN_FOREIGN_FRAME_COUNT: usize = 12;
+/// This many show a jammer in a trial's short plans. Most of its frames collide with the answers.
+const MIN_JAMMING_FRAME_COUNT: usize = 3;
 
 /// Returns the time by which some node has almost surely answered, unless nobody has received the plan.
 fn find_abort_time(schedule: &Schedule) -> Option<GridTime> {
@@ -47,6 +48,8 @@ fn is_poll_ignored(schedule: &Schedule, supporter_count: usize, member_count: us
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Continue,
+    /// It starts its trial again once the channel is quiet.
+    Defer,
     /// It ends its trial, which has collided with another or has too few followers.
     Resign,
     /// It stops, since it is cut off or the others follow its successor.
@@ -63,6 +66,9 @@ pub struct OwnTerm {
     foreign_frame_count: usize,
     timer: GridTime,
     unanswered_count: usize,
+    /// Whether the trial waits for a quiet channel, and whether it has done so before.
+    is_deferred: bool,
+    was_deferred: bool,
 }
 
 impl OwnTerm {
@@ -74,6 +80,8 @@ impl OwnTerm {
             foreign_frame_count: 0,
             timer: start,
             unanswered_count: 0,
+            is_deferred: false,
+            was_deferred: false,
         }
     }
 
@@ -88,6 +96,21 @@ impl OwnTerm {
     /// Returns when the leader next acts.
     pub fn timer(&self) -> GridTime {
         self.timer
+    }
+
+    /// Returns whether the trial waits for a quiet channel.
+    pub fn is_deferred(&self) -> bool {
+        self.is_deferred
+    }
+
+    /// Makes the trial wait until `time`.
+    pub fn defer(&mut self, time: GridTime) {
+        (self.is_deferred, self.timer) = (true, time);
+    }
+
+    /// Returns the trial that replaces this deferred one, unless a rival has been heard.
+    pub fn restart(&self, create_leader: impl FnOnce(Claim) -> Leader, start: GridTime) -> Option<Self> {
+        (!self.has_rival).then(|| Self { was_deferred: true, ..Self::new(create_leader(self.leader.claim), start) })
     }
 
     /// Records another node's `plan` during this node's `tenure`.
@@ -170,18 +193,25 @@ impl OwnTerm {
         let supporter_count = known_nodes.union(&self.leader.get_signers()).len();
         let is_ignored = !is_aborted && is_poll_ignored(schedule, supporter_count, committee.members().len());
         let vote_count = self.leader.get_signers().union(&plan.tally().get_signers()).len();
-        let is_overlapped = std::mem::take(&mut self.foreign_frame_count) >= MIN_FOREIGN_FRAME_COUNT;
+        let is_coordinator = leadership.roster().contains(context.index);
+        let may_defer = is_coordinator && !leadership.is_certified();
+        let min_frame_count = if may_defer { MIN_JAMMING_FRAME_COUNT } else { MIN_FOREIGN_FRAME_COUNT };
+        let is_overlapped = std::mem::take(&mut self.foreign_frame_count) >= min_frame_count;
         let asked_count = schedule.get_senders(|duty| matches!(duty, Duty::Vote | Duty::Chunk(_))).len();
-        // Censorship observers have ended the term without this node, whose plans would collide with its successor's.
-        let is_deposed = is_overlapped
-            && leadership.is_contested()
+        let is_disturbed = is_overlapped
             && 2 * known_nodes.len() < asked_count
             && (!schedule.chunks.is_empty() || vote_count < committee.quorum());
+        if is_disturbed && may_defer {
+            // One burst of a jammer must not pass over a coordinator.
+            return if self.was_deferred || !context.is_handover() { Verdict::Resign } else { Verdict::Defer };
+        }
+        // Censorship observers have ended the term without this node, whose plans would collide with its successor's.
+        let is_deposed = is_disturbed && leadership.is_contested() && !is_coordinator;
         let is_outvoted =
             self.has_rival && schedule.plan.proposal.is_some() && 2 * vote_count < committee.members().len();
         let has_collided = is_aborted
             && schedule.start.slot() == context.tenure.start
-            && !is_recall(&context.tenure)
+            && !leadership.is_leader_named()
             && !leadership.is_ordered(context.tenure.start)
             || (is_ignored || is_outvoted) && !leadership.is_certified();
         let list_unready = || {

@@ -20,6 +20,7 @@ use crate::chain::{AttestedBlock, Candidate, Chain};
 use crate::dissemination::objects::Dissemination;
 use crate::election::candidacy::Candidacy;
 use crate::election::leadership::Leadership;
+use crate::election::suspicion::Suspicions;
 use crate::health::Health;
 use crate::leader::own_term::OwnTerm;
 use crate::leader::{HonestPolicy, LeaderPolicy};
@@ -48,6 +49,7 @@ pub(super) struct GridState {
     /// The last slot whose owner window this node has decided on.
     pub(super) ticked_slot: Option<Slot>,
     pub(super) leadership: Leadership,
+    pub(super) suspicions: Suspicions,
     pub(super) peers: Peers,
     pub(super) plan: Option<ActivePlan>,
     pub(super) own_term: Option<Box<OwnTerm>>,
@@ -68,6 +70,7 @@ impl GridState {
             start_slot: now.slot(),
             ticked_slot: None,
             leadership: Leadership::new(timing, now),
+            suspicions: Suspicions::default(),
             peers: Peers::new(now),
             plan: None,
             own_term: None,

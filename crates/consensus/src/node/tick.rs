@@ -105,6 +105,8 @@ impl Node {
 
     /// Does this node's part in the succession in `slot`, which is about to start.
     fn run_election(&mut self, slot: Slot) {
+        self.review_coordinators(slot);
+        self.candidacy.record_airtime(self.counters.transmitted_us, self.now);
         self.grid.leadership.update(slot);
         let load_key = |height| self.chain.get_block(height).map(|block| compute_content_hash(&block.block));
         let key_height = get_key_height(self.chain.height(), self.chain.ledger().rule_version(), &self.options);

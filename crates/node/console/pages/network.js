@@ -69,6 +69,7 @@ function createTechnicalDetails(catalog) {
     updateFacts(facts, [
       ["Step", formatIdentifier(status.step ?? "none")],
       ["Leader", formatDepots(status.leader === null ? [] : [status.leader])],
+      ["Coordinators", formatDepots(status.coordinators.map(({ depot }) => depot))],
       ["Last commit", `${formatDuration(status.commit_age_us / 1000)} ago`],
       ["Pending at this depot", formatDecimal(status.pending_count)],
       ["Suspects", formatDepots(status.suspects)],
@@ -104,6 +105,21 @@ function getSortKey({ condition }) {
 }
 
 /**
+ * @param {Catalog} catalog
+ * @param {Status} status
+ * @returns {string[]} One text for each coordinator that this depot suspects or does not hear.
+ */
+function describeCoordinatorProblems(catalog, status) {
+  return status.coordinators.flatMap(({ depot, is_online, failed_term_count }) => {
+    const name = getDepotName(catalog, depot);
+    if (failed_term_count > 0) {
+      return `Coordinator ${name} is suspected: entries were left waiting in ${failed_term_count} of its turns. Tell the officers.`;
+    }
+    return is_online ? [] : `Coordinator ${name} is not heard, or is far behind.`;
+  });
+}
+
+/**
  * @param {Context} context
  * @returns {HTMLElement}
  */
@@ -111,7 +127,8 @@ export function createNetworkPage({ catalog, statusFeed, signal }) {
   const title = createElement("h2");
   const advice = createElement("p");
   const counts = createHint("");
-  const summary = createElement("section", { ariaLabel: "State" }, title, advice, counts);
+  const coordinatorNotes = createElement("div");
+  const summary = createElement("section", { ariaLabel: "State" }, title, advice, counts, coordinatorNotes);
   /** @type {Column<DepotStatus>[]} */
   const columns = [
     ...createDepotColumns(catalog),
@@ -130,6 +147,10 @@ export function createNetworkPage({ catalog, statusFeed, signal }) {
     summary.className = `panel state ${status?.state === "ready" ? "healthy" : "unhealthy"}`;
     updateText(title, texts.title);
     updateText(advice, texts.advice);
+    updateChildren(
+      coordinatorNotes,
+      (status ? describeCoordinatorProblems(catalog, status) : []).map((text) => createElement("p", {}, text)),
+    );
     if (!status) return;
 
     updateText(

@@ -39,6 +39,7 @@ pub fn draw_case(seed: u64, rng: &mut impl Rng) -> Case {
     let mut scenario = Scenario {
         node_count,
         duration_us: DURATION_US,
+        coordinators: Vec::new(),
         items: create_catalog().into_iter().take(5).collect(),
         medium: draw_medium(rng),
         radio: Default::default(),

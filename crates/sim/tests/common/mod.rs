@@ -10,6 +10,7 @@ pub fn create_scenario(faults: Vec<Fault>) -> Scenario {
     let mut scenario = Scenario {
         node_count: 7,
         duration_us: 240 * SECOND_US,
+        coordinators: Vec::new(),
         items: create_catalog(),
         medium: Default::default(),
         radio: Default::default(),

@@ -73,10 +73,15 @@ impl Node {
             true => !matrix.is_poorly_connected(members, 1.0),
             false => self.count_weak_links(slot) <= max_count,
         };
-        let is_suitable =
-            is_well_connected && !self.candidacy.is_resting(self.now) && !self.is_lagging() && !self.has_missed_plans();
+        let is_suitable = is_well_connected
+            && !self.candidacy.is_resting(self.now)
+            && self.candidacy.has_airtime()
+            && !self.is_lagging()
+            && !self.has_missed_plans();
         // A hostile leader can leave half of the honest nodes a few blocks behind. A candidate fetches those.
-        let is_named = vacancy.standby == Some(self.signer.index) || self.grid.leadership.is_ordered(slot);
+        let is_named = vacancy.standby == Some(self.signer.index)
+            || self.grid.leadership.is_ordered(slot)
+            || self.grid.leadership.find_reserved_delay(self.signer.index).is_some();
         let max_lag_blocks = if is_named { MAX_CANDIDATE_LAG_BLOCKS } else { 0 };
         (is_suitable || is_named || slot > vacancy.start + 2 * PERIOD_SLOTS)
             && self.is_member()

@@ -159,6 +159,7 @@ impl Node {
                 && !self.link.is_key_missing(),
             is_link_key_missing: self.link.is_key_missing(),
             suspects: self.grid.peers.suspects(),
+            coordinators: self.list_coordinator_statuses(time.unwrap_or_default().slot()),
             download: self.state_sync.get_status(),
             is_disk_lost: self.mempool.recovery().is_disk_lost(self.chain.ledger()),
             awaited_depots: self.mempool.recovery().list_awaited_depots(self.chain.ledger()),

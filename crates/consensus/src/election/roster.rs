@@ -1,0 +1,83 @@
+//! The coordinators, and the order in which they fill a vacancy before any election.
+
+use slotledger_crypto::{NodeIndex, NodeSet};
+
+use super::lottery::PERIOD_SLOTS;
+use super::vacancy::HEAD_START_SLOTS;
+use crate::timing::Slot;
+use crate::wire::Lease;
+
+/// One node's view of the coordinators.
+#[derive(Clone, Debug, Default)]
+pub struct Roster {
+    /// The ledger's list.
+    coordinators: Vec<NodeIndex>,
+    /// Those that this node has heard lately.
+    online_nodes: NodeSet,
+    /// The coordinators that have led, the latest first.
+    last_leaders: Vec<NodeIndex>,
+    /// The node that the first of them has named to succeed it.
+    successor: Option<NodeIndex>,
+}
+
+impl Roster {
+    /// Sets the ledger's `coordinators`, of which `online_nodes` were heard lately.
+    pub fn update(&mut self, coordinators: Vec<NodeIndex>, online_nodes: NodeSet) {
+        self.last_leaders.retain(|node| coordinators.contains(node));
+        (self.coordinators, self.online_nodes) = (coordinators, online_nodes);
+    }
+
+    /// Returns the ledger's list.
+    pub fn coordinators(&self) -> &[NodeIndex] {
+        &self.coordinators
+    }
+
+    /// Returns whether `node` is a coordinator.
+    pub fn contains(&self, node: NodeIndex) -> bool {
+        self.coordinators.contains(&node)
+    }
+
+    /// Returns whether any coordinator is online.
+    pub fn is_active(&self) -> bool {
+        !self.online_nodes.is_empty()
+    }
+
+    /// Records the current lease or trial.
+    pub fn record_tenure(&mut self, tenure: &Lease) {
+        if self.contains(tenure.leader) {
+            self.last_leaders.retain(|&node| node != tenure.leader);
+            self.last_leaders.insert(0, tenure.leader);
+            self.successor = tenure.standby.map(|standby| standby.node);
+        }
+    }
+
+    /// Returns the coordinators in the list's order, from the one after the last leader up to that leader.
+    fn list_rotation(&self) -> impl Iterator<Item = NodeIndex> + '_ {
+        let last_index = self.coordinators.iter().position(|node| self.last_leaders.first() == Some(node));
+        let first_index = last_index.map_or(0, |index| index + 1);
+        self.coordinators.iter().copied().cycle().skip(first_index).take(self.coordinators.len())
+    }
+
+    /// Returns the coordinators that the last leader may name as its successor. The half that has led last is excluded,
+    /// so that a hostile minority cannot pass the channel among itself.
+    pub fn list_successors(&self) -> impl Iterator<Item = NodeIndex> + '_ {
+        let recent_leaders = &self.last_leaders[..self.last_leaders.len().min(self.online_nodes.len() / 2)];
+        self.list_rotation().filter(|node| !recent_leaders.contains(node))
+    }
+
+    /// Returns each candidate of a vacancy with the delay after which it may start, and the delay after the last. The
+    /// `guest` is first, and then the named successor. An offline coordinator delays no other.
+    pub fn list_turns(&self, guest: Option<NodeIndex>) -> (Vec<(NodeIndex, Slot)>, Slot) {
+        let successor = self.list_successors().find(|&node| Some(node) == self.successor);
+        let named_nodes = guest.into_iter().chain(successor).map(|node| (node, true));
+        let others = self.list_rotation().filter(|&node| Some(node) != successor);
+        let (mut turns, mut delay_slots) = (Vec::new(), 0);
+        for (node, is_expected) in named_nodes.chain(others.map(|node| (node, self.online_nodes.contains(node)))) {
+            turns.push((node, delay_slots));
+            if is_expected {
+                delay_slots += if delay_slots == 0 { HEAD_START_SLOTS } else { PERIOD_SLOTS };
+            }
+        }
+        (turns, delay_slots)
+    }
+}

@@ -1,0 +1,84 @@
+//! Follows the ledger's coordinators, and judges their terms.
+
+use slotledger_core_api::CoordinatorStatus;
+use slotledger_crypto::NodeIndex;
+use slotledger_link::GridTime;
+
+use super::state::Node;
+use crate::election::suspicion::TermId;
+use crate::timing::Slot;
+use crate::wire::Progress;
+
+impl Node {
+    /// Reads the coordinators from the ledger, and judges the one that leads in `slot`.
+    pub(super) fn review_coordinators(&mut self, slot: Slot) {
+        let coordinators = self.chain.ledger().list_coordinators();
+        let online_nodes =
+            coordinators.iter().copied().filter(|&node| self.is_coordinator_online(node, slot)).collect();
+        self.grid.leadership.update_roster(coordinators, online_nodes);
+        let term = self.find_coordinator_term(slot);
+        let is_failing = term.is_some_and(|(_, start)| self.is_term_failing(start, slot));
+        let is_lagging = term.is_some() && self.is_lagging();
+        self.grid.suspicions.review_term(term, is_lagging, is_failing, slot, &self.timing);
+    }
+
+    /// Returns whether `node` was heard lately, and does not need minutes to catch up.
+    fn is_coordinator_online(&self, node: NodeIndex, slot: Slot) -> bool {
+        let peer = &self.grid.peers[node];
+        node == self.signer.index
+            || slot < peer.link.active_slot().max(self.grid.start_slot) + self.timing.get_offline_slots()
+                && !matches!(peer.progress.state(), Progress::FarBehind(_) | Progress::Downloading(_))
+    }
+
+    /// Returns the term of another coordinator that runs in `slot`. Traffic without plans in the place of the next term
+    /// shows that its leader hides from this node.
+    fn find_coordinator_term(&self, slot: Slot) -> Option<TermId> {
+        let leadership = &self.grid.leadership;
+        let term = match leadership.get_vacancy(slot) {
+            None => leadership.tenure().map(|tenure| (tenure.leader, tenure.start)),
+            Some(vacancy) => {
+                let is_first_term = leadership.is_handover_due()
+                    && slot < vacancy.start + leadership.get_pace(0).get_turn_slots(&self.timing);
+                leadership.find_next_leader().filter(|_| is_first_term).map(|node| (node, vacancy.start))
+            }
+        };
+        term.filter(|&(leader, _)| leader != self.signer.index && leadership.roster().contains(leader))
+    }
+
+    /// Returns whether an honest depot has waited for four rounds of the term from `start`: this one, or one of more
+    /// than `f`. Fewer may all be liars.
+    fn is_term_failing(&self, start: Slot, slot: Slot) -> bool {
+        let wait_slots = 4 * self.get_pace_slots() + 2 * self.grid.leadership.extension_slots();
+        let Some(min_slot) = slot.checked_sub(wait_slots).filter(|&min_slot| min_slot >= start) else { return false };
+        let committed = self.chain.ledger();
+        let is_own_entry_late = self.mempool.is_recovered()
+            && self
+                .mempool
+                .get_oldest_time(committed, self.get_latest_ledger())
+                .is_some_and(|time| self.count_slots_since(time) >= wait_slots);
+        let waiting_count = self.grid.peers.count_waiting_depots(GridTime::of_slot(min_slot), 0);
+        (is_own_entry_late || waiting_count > committed.committee().max_faulty()) && self.hears_owners(slot)
+    }
+
+    /// Returns whether this node asks for the next coordinator's turn in `slot`: it suspects the leader, or it is a
+    /// coordinator that could replace an elected one.
+    pub(super) fn is_turn_contested(&self, slot: Slot) -> bool {
+        let (leadership, roster) = (&self.grid.leadership, self.grid.leadership.roster());
+        self.find_coordinator_term(slot)
+            .is_some_and(|(leader, _)| self.grid.suspicions.count_failures(leader, slot) > 0)
+            || roster.contains(self.signer.index)
+                && leadership.tenure().is_some_and(|tenure| !roster.contains(tenure.leader))
+                && self.mempool.is_recovered()
+                && !self.is_lagging()
+                && self.candidacy.has_airtime()
+    }
+
+    pub(super) fn list_coordinator_statuses(&self, slot: Slot) -> Vec<CoordinatorStatus> {
+        let describe_coordinator = |&depot: &NodeIndex| CoordinatorStatus {
+            depot,
+            is_online: self.is_coordinator_online(depot, slot),
+            failed_term_count: self.grid.suspicions.count_failures(depot, slot),
+        };
+        self.grid.leadership.roster().coordinators().iter().map(describe_coordinator).collect()
+    }
+}
