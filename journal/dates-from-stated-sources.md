@@ -45,6 +45,16 @@ Before the rule on lagging movements was added, 500 histories of each profile, w
 One history of the third profile failed in that run. Its wrong clock shared the ledger's lag until the very block of the entry,
 so the model now counts that case as within the limit. The rows for version 3 use the old ledger with the new gate.
 
+## What a test on real processes found
+
+Four nodes ran through a period's last midnight under load: undisturbed, with one or all killed, with two paused, and with one clock 400 days
+ahead. Each household got exactly one new ration. Undisturbed, rations and the expiring lot waited for up to 9 s. After each kill or pause, one to three
+issues that were on air committed under the old date, and named their `expired_lot`. Mistyped dates and set-backs under load, a reboot
+without clock chips, and extreme device times gave no wrong answer.
+
+One history did. Supervisors stated 17:00 while the ledger had the default offset, officers then set +08:00, and the date advanced at once.
+A stated time cannot tell a corrected offset from daylight saving time, so a change of the offset now ends it.
+
 ## What failed
 
 A node holds its queue as soon as it catches up to an unexpected date. That protects entries across a restart. It did not

@@ -20,7 +20,7 @@ impl Calendar {
         let min_date = check.displayed_date.unwrap_or(ledger.start_date());
         let first_date = today.subtract_days(max_age_days).max(min_date).min(today);
         let age_ms = 1000 * u64::from(check.age_s);
-        let times_ms = match self.sources.get_stated_time_ms(clock.monotonic_us) {
+        let times_ms = match self.sources.get_stated_time_ms(ledger, clock.monotonic_us) {
             Some(unix_ms) => vec![unix_ms],
             None => vec![clock.unix_ms, check.created_unix_ms.saturating_add(age_ms)],
         };

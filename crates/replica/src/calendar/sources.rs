@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use slotledger_ledger::{Date, Ledger};
+use slotledger_ledger::{Date, Ledger, UtcOffset};
 
 /// 2024-01-01. A clock that shows an earlier date has been reset.
 const FIRST_PLAUSIBLE_DATE: Date = Date::from_epoch_days(19_723);
@@ -76,6 +76,8 @@ pub(super) struct Statement {
     pub monotonic_us: i64,
     /// The stated time, if the statement has a time of day.
     unix_ms: Option<u64>,
+    /// The ledger's time zone at the statement.
+    utc_offset: UtcOffset,
 }
 
 impl Statement {
@@ -101,9 +103,11 @@ impl DateSources {
     }
 
     /// Returns the time at `now_us` according to the statement, if that has a time of day.
-    pub fn get_stated_time_ms(&self, now_us: i64) -> Option<u64> {
-        let Statement { unix_ms, monotonic_us, .. } = self.statement?;
-        Some(unix_ms?.saturating_add_signed((now_us - monotonic_us) / 1000))
+    ///
+    /// A change of the time zone ends it. The local time may have changed too, or only the ledger's record of it.
+    pub fn get_stated_time_ms(&self, ledger: &Ledger, now_us: i64) -> Option<u64> {
+        let statement = self.statement.filter(|it| it.utc_offset == ledger.catalog().utc_offset)?;
+        Some(statement.unix_ms?.saturating_add_signed((now_us - statement.monotonic_us) / 1000))
     }
 
     pub fn is_host_clock_confirmed(&self) -> bool {
@@ -116,8 +120,9 @@ impl DateSources {
 
     /// Records that it is `date` at `clock`, and `time_of_day_ms` after its midnight if that is given.
     pub fn record_statement(&mut self, ledger: &Ledger, date: Date, time_of_day_ms: Option<u64>, clock: HostClock) {
-        let unix_ms = time_of_day_ms.map(|time_ms| ledger.catalog().utc_offset.get_midnight_unix_ms(date) + time_ms);
-        self.statement = Some(Statement { date, monotonic_us: clock.monotonic_us, unix_ms });
+        let utc_offset = ledger.catalog().utc_offset;
+        let unix_ms = time_of_day_ms.map(|time_ms| utc_offset.get_midnight_unix_ms(date) + time_ms);
+        self.statement = Some(Statement { date, monotonic_us: clock.monotonic_us, unix_ms, utc_offset });
         let stated_reading = unix_ms.map(|unix_ms| Reading { unix_ms, monotonic_us: clock.monotonic_us });
         self.is_host_clock_confirmed |= stated_reading.is_some_and(|it| it.agrees_with(Reading::from_host(clock)));
     }
@@ -141,8 +146,8 @@ impl DateSources {
     /// the ledger's date against a clock that is ahead.
     pub fn get_date(&self, ledger: &Ledger, clock: HostClock) -> Option<(Date, DateSource)> {
         let now_us = clock.monotonic_us;
-        if let Some(Statement { unix_ms: Some(unix_ms), monotonic_us, .. }) = self.statement {
-            return Some((Reading { unix_ms, monotonic_us }.get_date(ledger, now_us)?, DateSource::Statement));
+        if let Some(unix_ms) = self.get_stated_time_ms(ledger, now_us) {
+            return Some((Reading { unix_ms, monotonic_us: now_us }.get_date(ledger, now_us)?, DateSource::Statement));
         }
         let is_unrefuted = |reading: &Reading| {
             self.statement.is_none_or(|it| reading.get_date(ledger, it.monotonic_us) == Some(it.date))

@@ -1,6 +1,6 @@
 //! What the depots report, and how the ledger's date follows (rules D1 and D2).
 
-use slotledger_ledger::Entry;
+use slotledger_ledger::{Entry, Operation, Update};
 
 use super::valley::{DAY_MS, HOUR_MS, Valley, create_ration, get_date};
 use crate::calendar::DateSource;
@@ -165,4 +165,16 @@ fn host_without_a_chip_is_a_source_again_only_if_its_clock_lacks_no_hours() {
         valley.restart_process(0);
         assert_eq!(valley.get_source(0), (off_ms < HOUR_MS).then_some(DateSource::HostClock));
     }
+}
+
+#[test]
+fn stated_time_does_not_shift_when_officers_correct_the_utc_offset() {
+    let mut valley = Valley::new(7, 0);
+    let create_operation = |text: &str| Operation::Update(Update::SetUtcOffset { utc_offset: text.parse().unwrap() });
+    valley.now_ms = 17 * HOUR_MS;
+    assert!(valley.commit_operation(create_operation("0")));
+    (0..7).for_each(|depot| valley.state_date(depot, true));
+    assert!(valley.commit_operation(create_operation("+08:00")));
+    valley.run_for(60);
+    assert_eq!((valley.get_ledger_day(), valley.get_source(0)), (0, Some(DateSource::HostClock)));
 }

@@ -236,9 +236,13 @@ impl Valley {
 
     /// Returns whether the ledger accepts the officer's `set-date` to `day`.
     pub fn set_day(&mut self, day: i64) -> bool {
+        self.commit_operation(Operation::SetDate(get_date(day)))
+    }
+
+    /// Returns whether the ledger accepts the officer's `operation`.
+    pub fn commit_operation(&mut self, operation: Operation) -> bool {
         let (view, chain_id, key) = (self.ledger.get_admin_view(), self.ledger.chain_id(), create_key(255));
-        let proposal =
-            Proposal { nonce: view.next_nonce, effective_height: 0, operation: Operation::SetDate(get_date(day)) };
+        let proposal = Proposal { nonce: view.next_nonce, effective_height: 0, operation };
         let signatures = [(key.public_key(), Scheme::bls().sign(&key, &proposal.get_message(&chain_id)))];
         let requests =
             proposal.attach_signatures(&chain_id, &view.officers, &signatures).unwrap().to_requests().unwrap();
