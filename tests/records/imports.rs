@@ -228,7 +228,7 @@ fn a_typed_count_takes_no_row_twice_that_was_imported_since_its_reading() {
     // Each count has seen the goods of the rows that are imported between its reading and its booking.
     let unbooked = "--has-unbooked-documents true";
     import_rows("undated.csv", "id,kind,item,quantity\nu,write_off,diesel,100\n");
-    expect_failure(count_diesel(19_900, 20_000, unbooked), "--is-counted true");
+    expect_failure(count_diesel(19_900, 20_000, unbooked), "Yes, before the count: --counted-sequences");
     expect_success(count_diesel(19_900, 20_000, &format!("{unbooked} --is-counted true")));
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 19_900);
 
@@ -236,7 +236,7 @@ fn a_typed_count_takes_no_row_twice_that_was_imported_since_its_reading() {
     let before_row =
         format!("--after-sequence {}", cluster.get_client(0).get_entry("t", 0).unwrap().unwrap().sequence.unwrap() - 1);
     expect_failure(count_diesel(19_850, 19_900, unbooked), &before_row);
-    expect_failure(count_diesel(19_850, 19_900, &format!("{unbooked} {before_row}")), "--is-counted true");
+    expect_failure(count_diesel(19_850, 19_900, &format!("{unbooked} {before_row}")), "Did these goods move before");
     expect_success(count_diesel(19_850, 19_900, &format!("{unbooked} {before_row} --is-counted true")));
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 19_850);
 }

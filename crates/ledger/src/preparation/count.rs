@@ -7,20 +7,20 @@ use serde_json::json;
 use super::{
     DepotHistory, PastEntry, Preparation, PrepareError,
     cut_off::Window,
-    statements::{Doubt, FIRST_OTHER_ID, Wording},
-    wording::{describe_count, describe_entry, describe_goods},
+    statements::{Doubt, FIRST_OTHER_ID, Wording, convert_to_bound_id},
+    wording::{describe_count, describe_entry, describe_goods, name_goods},
 };
 use crate::{
     Answer, Date, Entry, Line, Movement, MovementKind, OccurredOn, Question, Rejection,
     entry::{Answers, CountFacts, CutOff, Facts, MAX_COUNTED_RANGES},
     rules::Timing,
-    state::{CountOrigin, ExternalChange, ExternalChangeKind, LastCount},
+    state::{CountOrigin, ExternalChange, ExternalChangeKind, LastCount, RecordedDate},
     version::FACTS_RULE_VERSION,
 };
 
 /// A question names at most this many open waybills.
 const MAX_LISTED_WAYBILLS: usize = 8;
-/// An answer for all entries in doubt also names this many of them, for programs.
+/// An answer for all entries in doubt names at most this many of them, and otherwise the last one's ticket.
 const MAX_LISTED_IDS: usize = 64;
 /// The number in `counted_sequences` of a last count that is no entry.
 const STOCK_MOVE_ID: u64 = FIRST_OTHER_ID - 1;
@@ -34,6 +34,8 @@ struct Ordering {
     has_preceding_pending_entry: bool,
     has_following_pending_entry: bool,
     doubts: Vec<Doubt>,
+    /// The greatest ticket of an entry in doubt.
+    last_doubt_ticket: u64,
 }
 
 impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
@@ -69,19 +71,19 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             }
         }
         if let Some(window) = &window {
-            let awaited_issues = self.list_awaited_issues(line, window)?;
-            for entry in awaited_issues.iter().chain(&window.entries).chain(&self.queued_entries) {
+            let awaited_entries = self.list_awaited_entries(line, window)?;
+            for entry in awaited_entries.iter().chain(&window.entries).chain(&self.queued_entries) {
                 self.order_entry(line, entry, window, has_unbooked_documents, &mut ordering)?;
             }
         }
         let first_new_index = last_count.map_or(0, |count| count.external_change_count);
+        let is_in_window = |RecordedDate { date, epoch, .. }| {
+            window.as_ref().is_some_and(|window| self.ledger.correct_date(date, epoch) >= window.dates.0)
+        };
         for (index, change) in changes.iter_changes(line.lot.as_ref()) {
-            let is_in_window = window
-                .as_ref()
-                .is_some_and(|window| self.ledger.correct_date(change.date.date, change.date.epoch) >= window.dates.0);
             match (change.kind, &window) {
                 (ExternalChangeKind::CancelledLoad { waybill }, _)
-                    if has_unbooked_documents && (is_in_window || index >= first_new_index) =>
+                    if has_unbooked_documents && (is_in_window(change.date) || index >= first_new_index) =>
                 {
                     let load = (change.other_depot, waybill, change.quantity);
                     ordering.later_change -= self.get_included_load(line, FIRST_OTHER_ID + index, load)?;
@@ -92,14 +94,20 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                 _ => {}
             }
         }
+        if let Some((index, date)) = changes.evicted_load
+            && has_unbooked_documents
+            && (index >= first_new_index || is_in_window(date))
+        {
+            self.check_evicted_loads(line, FIRST_OTHER_ID + index)?;
+        }
         if !ordering.doubts.is_empty() {
-            return Err(self.create_entries_question(&ordering.doubts).into());
+            return Err(self.create_entries_question(&ordering).into());
         }
         let dates = window.as_ref().map_or((self.ledger.date(), self.ledger.date()), |window| window.dates);
         facts.count = Some(CountFacts {
             has_unbooked_documents,
             dates: self.request.counted_on.is_none().then_some(dates),
-            external_change_count: Some(changes.count_all()),
+            external_change_count: Some(changes.change_count),
             cut_off: self.create_cut_off(line, book_quantity, window, &ordering)?,
         });
         Ok(facts)
@@ -124,8 +132,13 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let system_entries = Vec::from_iter(self.queued_entries.iter().filter(|entry| entry.is_system()));
         let convert_bound = |bound: u64| bound - system_entries.iter().filter(|it| it.sequence < bound).count() as u64;
         let bounds = window.map_or([next_sequence; 2], |window| [window.end_sequence, window.uncertain_end_sequence]);
-        let [end_sequence, uncertain_end_sequence] = bounds.map(convert_bound);
-        let ranges = list_counted_ranges(&ordering.entries).into_iter();
+        // An issue that awaited its verdict may follow the count, although the sheet covers it.
+        let first_following_entry = ordering.entries.range(..bounds[0]).find(|(_, order)| **order == Some(false));
+        let first_sequence = first_following_entry.map_or(bounds[0], |(&sequence, _)| sequence);
+        let mut orders = BTreeMap::from_iter((first_sequence..bounds[0]).map(|sequence| (sequence, Some(true))));
+        orders.extend(ordering.entries.range(first_sequence..));
+        let [end_sequence, uncertain_end_sequence] = [first_sequence, bounds[1]].map(convert_bound);
+        let ranges = list_counted_ranges(&orders).into_iter();
         let counted_ranges = Vec::from_iter(ranges.map(|range| convert_bound(range.start)..convert_bound(range.end)));
         let last_bound = counted_ranges.last().map_or(0, |range| range.end).max(uncertain_end_sequence);
         Ok(Some(CutOff {
@@ -233,8 +246,8 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             None => Some(true),
         });
         let order = match (timing.occurred_on, target_order) {
-            _ if is_booked_before => (!is_live_issue).then_some(true),
             (_, Some(Some(false))) => Some(false),
+            _ if is_booked_before => (!is_live_issue).then_some(true),
             (OccurredOn::Now, _) => (!is_uncertain).then_some(false),
             (OccurredOn::Date(_), _) => timing.precedes_count(window.dates),
             (OccurredOn::Unknown, Some(_)) => None,
@@ -242,10 +255,10 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         };
         let listed_answer =
             self.request.find_listed_answer(entry.sequence).filter(|_| target_order != Some(Some(false)));
-        let order = listed_answer.or(order).or(self.request.get_general_answer());
-        if !is_booked_before {
-            ordering.entries.insert(entry.sequence, order);
-        }
+        let ticket = entry.acceptance.map_or(0, |acceptance| acceptance.ticket);
+        let order =
+            listed_answer.or(order).or(self.request.find_bounded_answer(ticket)).or(self.request.get_general_answer());
+        ordering.entries.insert(entry.sequence, order);
         match order {
             Some(true) => ordering.has_preceding_pending_entry |= is_pending,
             Some(false) => {
@@ -258,6 +271,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                 let goods = describe_goods(self.ledger.catalog(), line.item, line.lot.as_ref(), quantity);
                 let description = describe_entry(entry, movements.first().copied(), &goods, is_pending);
                 ordering.doubts.push(Doubt { id: entry.sequence, description });
+                ordering.last_doubt_ticket = ordering.last_doubt_ticket.max(ticket);
             }
         }
         Ok(())
@@ -297,6 +311,25 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         Ok(if is_included { quantity.into() } else { 0 })
     }
 
+    /// Refuses a count of `line` that may include a cancelled load whose record is evicted.
+    fn check_evicted_loads(&self, line: &Line, id: u64) -> Result<(), PrepareError<H::Error>> {
+        let request = self.request;
+        match request.find_listed_answer(id).or(request.denies_other_doubts().then_some(false)) {
+            Some(false) => Ok(()),
+            Some(true) => Err(Rejection::CutOffUnknown.into()),
+            None => {
+                let text = format!(
+                    "More loads of {} have gone back than the ledger lists. Did this count include another load that has \
+                     gone back?",
+                    name_goods(self.ledger.catalog(), line.item, None)
+                );
+                let answers = [("Yes; the goods must be counted again", true), ("No", false)]
+                    .map(|(label, is_included)| Answer::new(label, request.create_listed_answer(id, is_included)));
+                Err(Question::new("counted_load", text, answers).into())
+            }
+        }
+    }
+
     /// Adds stock that officers moved here, which is an undated arrival, to `ordering`.
     fn order_stock_move(
         &self,
@@ -325,22 +358,19 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         }
     }
 
-    fn create_entries_question(&self, doubts: &[Doubt]) -> Question {
+    fn create_entries_question(&self, Ordering { doubts, last_doubt_ticket, .. }: &Ordering) -> Question {
         let wording = Wording {
             code: "counted_entries",
             text: "Did these goods move before the count was taken?",
             labels: ["Yes, before the count", "No, after the count"],
         };
-        let mut question = self.request.create_question(wording, doubts);
-        let ids = self
-            .request
-            .counted_sequences
-            .iter()
-            .flatten()
-            .copied()
-            .chain(doubts.iter().take(MAX_LISTED_IDS).map(|doubt| doubt.id));
-        question.answers[0].fields.insert("counted_sequences".into(), ids.collect());
-        question
+        // `is_counted` would also answer for the entries that are booked while the user reads the question.
+        let mut ids = Vec::from_iter(doubts.iter().map(|doubt| doubt.id));
+        if ids.len() > MAX_LISTED_IDS {
+            ids.retain(|&id| id >= FIRST_OTHER_ID);
+            ids.push(convert_to_bound_id(*last_doubt_ticket));
+        }
+        self.request.create_question(wording, doubts, |is_counted| self.request.create_listed_answers(&ids, is_counted))
     }
 
     fn create_documents_question(&self) -> Question {

@@ -100,12 +100,20 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             counted_on.is_some_and(|counted_on| date < counted_on || date == counted_on && end_sequence.is_none())
         };
         let mut uncertain_end_sequence = may_precede_count(today).then(|| self.ledger.get_next_sequence(self.depot));
+        let mut has_foreign_entry = false;
         let search_end = self.visit_history(committed_end, |entry| {
             if end_sequence.map_or(Some(entry.date) < counted_on, |end_sequence| entry.sequence < end_sequence) {
                 preceding_entry = Some((entry.sequence, entry.get_acceptance_date()));
                 return ControlFlow::Break(());
             }
-            (first_sequence, following_date) = (entry.sequence, entry.date);
+            first_sequence = entry.sequence;
+            // A sheet from a restored disk that had not caught up lacks the entries that another disk has sent.
+            if entry.entry.is_none() && self.request.after_sequence.is_some() {
+                has_foreign_entry = true;
+                uncertain_end_sequence.get_or_insert(entry.sequence + 1);
+            } else if !has_foreign_entry {
+                following_date = entry.date;
+            }
             if may_precede_count(if end_sequence.is_some() { entry.date } else { entry.get_acceptance_date() }) {
                 uncertain_end_sequence.get_or_insert(entry.sequence + 1);
             }

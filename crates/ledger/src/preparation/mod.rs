@@ -7,6 +7,7 @@ mod cut_off;
 mod earlier_counts;
 mod history;
 mod movement;
+mod pending_ids;
 mod receiver;
 mod sheet;
 mod statements;
@@ -101,10 +102,16 @@ impl Ledger {
         }));
         let preparation =
             Preparation { depot, request, entry, committed_ledger: self, ledger, queued_entries, history };
-        let facts = match preparation.entry {
-            Entry::Count { ref line, book_quantity, .. } => preparation.prepare_count(line, book_quantity, facts)?,
-            _ => preparation.prepare_movement(facts)?,
+        let request = &*preparation.resolve_ticket_ids(request)?;
+        let preparation = Preparation { request, ..preparation };
+        let result = match preparation.entry {
+            Entry::Count { ref line, book_quantity, .. } => preparation.prepare_count(line, book_quantity, facts),
+            _ => preparation.prepare_movement(facts),
         };
+        let facts = result.map_err(|error| match error {
+            PrepareError::Question(question) => preparation.insert_ticket_ids(question).into(),
+            error => error,
+        })?;
         match has_earlier_rules {
             true => preparation.convert_to_earlier_rules(&facts, &next_ledger),
             false => Ok(preparation.entry.encode_with_facts(&facts)?),

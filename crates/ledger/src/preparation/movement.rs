@@ -44,7 +44,8 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             facts.receiver_end_sequence = None;
         }
         if !doubts.is_empty() {
-            let mut question = self.request.create_question(self.get_wording(document), &doubts);
+            let create_fields = |is_counted| json!({"is_counted": is_counted});
+            let mut question = self.request.create_question(self.get_wording(document), &doubts, create_fields);
             if question.code == "counted_goods" && doubts.iter().all(|doubt| doubt.id < FIRST_OTHER_ID) {
                 question.count_sequences = doubts.iter().map(|doubt| doubt.id).collect();
             }

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use super::{DepotHistory, PastEntry, Preparation, PrepareError, cut_off::Window};
-use crate::{AfterSequence, Date, Line, MovementKind, Rejection};
+use crate::{AfterSequence, Date, Line, Rejection};
 
 impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
     /// Returns the position before the committed or queued entry `sequence`, unless no entry precedes that.
@@ -63,26 +63,26 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         })
     }
 
-    /// Returns the committed issues of `line` before `window` that awaited their verdict when the sheet was opened, oldest
-    /// first. Their goods may have been handed over after the count.
-    pub(super) fn list_awaited_issues(
+    /// Returns the committed entries of `line` before `window` that were pending when the sheet was opened, oldest first.
+    /// The goods of an issue among them may have been handed over after the count.
+    pub(super) fn list_awaited_entries(
         &self,
         line: &Line,
         window: &Window,
     ) -> Result<Vec<PastEntry>, PrepareError<H::Error>> {
-        let (Some(first_sequence), mut issues) = (window.first_awaited_sequence, Vec::new()) else {
+        let (Some(first_sequence), mut entries) = (window.first_awaited_sequence, Vec::new()) else {
             return Ok(Vec::new());
         };
         self.visit_history(window.end_sequence, |entry| {
             if entry.sequence < first_sequence {
                 return ControlFlow::Break(());
             }
-            if entry.iter_movements(line).any(|it| it.kind == MovementKind::Issue && !it.is_reversal) {
-                issues.push(entry);
+            if entry.iter_movements(line).next().is_some() {
+                entries.push(entry);
             }
             ControlFlow::Continue(())
         })?;
-        issues.reverse();
-        Ok(issues)
+        entries.reverse();
+        Ok(entries)
     }
 }

@@ -90,7 +90,8 @@ impl Executor<'_> {
             self.find_last_count(self.depot, line.item, lot).map_or(0, |count| count.external_change_count)
         });
         let is_admitted = facts.external_change_count.is_some();
-        let mut sum = Some(0);
+        let has_evicted_load = changes.evicted_load.is_some_and(|(index, _)| index >= first_index);
+        let mut sum = (!has_evicted_load || !facts.has_unbooked_documents).then_some(0);
         for (_, change) in changes.iter_changes(lot).filter(|&(index, _)| index >= first_index) {
             match change.kind {
                 ExternalChangeKind::Departure => {
@@ -156,7 +157,7 @@ impl Executor<'_> {
             dates: (dates.0.min(today), dates.1.min(today)),
             epoch: self.settings.get_epoch(),
             has_unbooked_documents: facts.has_unbooked_documents,
-            external_change_count: self.get_external_changes(self.depot, item).count_all(),
+            external_change_count: self.get_external_changes(self.depot, item).change_count,
             is_reversible: true,
         }
     }

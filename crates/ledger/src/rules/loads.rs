@@ -18,8 +18,6 @@ use crate::{
     },
 };
 
-const MAX_EXTERNAL_CHANGES: usize = 64;
-
 /// What officers state about a stock move.
 #[derive(Clone, Copy)]
 pub(super) struct MoveStatement<'a> {
@@ -146,9 +144,7 @@ impl Executor<'_> {
     pub(super) fn reopen_loads(&mut self, receiver: NodeIndex, cargos: &[Cargo]) {
         for &Cargo { waybill, item, .. } in cargos {
             let mut record = self.get_external_changes(receiver, item);
-            let load = (self.depot, ExternalChangeKind::CancelledLoad { waybill });
-            let changes = record.changes.iter_mut().filter(|change| (change.other_depot, change.kind) == load);
-            changes.for_each(|change| change.kind = ExternalChangeKind::NoEffect);
+            record.reopen_load(self.depot, waybill);
             self.transaction.put((receiver, item), &record);
         }
     }
@@ -231,7 +227,7 @@ impl Executor<'_> {
             dates: (today, today),
             epoch: self.settings.get_epoch(),
             has_unbooked_documents: true,
-            external_change_count: self.get_external_changes(self.depot, item).count_all(),
+            external_change_count: self.get_external_changes(self.depot, item).change_count,
             is_reversible: true,
         };
         self.replace_last_count(item, parcel.lot_code(), Some(count));
@@ -269,9 +265,7 @@ impl Executor<'_> {
 
     fn record_external_change(&mut self, depot: NodeIndex, item: ItemIndex, change: ExternalChange) {
         let mut record = self.get_external_changes(depot, item);
-        record.changes.push(change);
-        let excess_count = record.changes.len().saturating_sub(MAX_EXTERNAL_CHANGES);
-        record.evicted_count += record.changes.drain(..excess_count).count() as u64;
+        record.add_change(change);
         self.transaction.put((depot, item), &record);
     }
 
@@ -296,7 +290,9 @@ impl Executor<'_> {
                 end_sequence: stock_move.sequence,
                 date: stock_move.date,
             });
-            ExternalChanges { evicted_count: 0, changes: loads.chain(moves).collect() }
+            let mut record = ExternalChanges::default();
+            loads.chain(moves).for_each(|change| record.add_change(change));
+            record
         })
     }
 }

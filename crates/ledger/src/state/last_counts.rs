@@ -8,6 +8,10 @@ use slotledger_crypto::NodeIndex;
 use super::{Cargo, Lot, RecordedDate};
 use crate::{Date, ItemIndex, LotCode};
 
+/// The numbers of [`ExternalChanges`] that are kept. Each has one lot.
+const MAX_STOCK_MOVES: usize = 256;
+const MAX_CANCELLED_LOADS: usize = 64;
+
 /// An item, and its lot if it is tracked by lot.
 pub(crate) type Goods = (ItemIndex, Option<LotCode>);
 
@@ -72,19 +76,47 @@ impl LastCount {
 /// The latest actions of other depots and of officers on one depot's goods of an item. Its own entries do not show them.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ExternalChanges {
-    pub evicted_count: u64,
-    /// Oldest first.
-    pub changes: Vec<ExternalChange>,
+    /// The number of all changes, evicted ones included.
+    pub change_count: u64,
+    /// Oldest first, with their indexes among all changes.
+    changes: Vec<(u64, ExternalChange)>,
+    /// The index and date of the last evicted change by a sender that may matter to a count.
+    pub evicted_load: Option<(u64, RecordedDate)>,
 }
 
 impl ExternalChanges {
-    pub fn count_all(&self) -> u64 {
-        self.evicted_count + self.changes.len() as u64
+    /// Iterates over the changes of `lot` with their indexes.
+    pub fn iter_changes(&self, lot: Option<&LotCode>) -> impl Iterator<Item = (u64, &ExternalChange)> {
+        self.changes.iter().filter(move |(_, it)| it.lot.as_ref() == lot).map(|(index, change)| (*index, change))
     }
 
-    /// Iterates over the changes of `lot` with their indexes among all changes.
-    pub fn iter_changes(&self, lot: Option<&LotCode>) -> impl Iterator<Item = (u64, &ExternalChange)> {
-        (self.evicted_count..).zip(&self.changes).filter(move |(_, change)| change.lot.as_ref() == lot)
+    /// Appends `change`. Senders and officers have separate limits, so that no sender can evict a stock move.
+    pub fn add_change(&mut self, change: ExternalChange) {
+        let is_stock_move = change.is_stock_move();
+        self.changes.push((self.change_count, change));
+        self.change_count += 1;
+        let has_same_origin = |(_, other): &(u64, ExternalChange)| other.is_stock_move() == is_stock_move;
+        let max_count = if is_stock_move { MAX_STOCK_MOVES } else { MAX_CANCELLED_LOADS };
+        if self.changes.iter().filter(|it| has_same_origin(it)).count() > max_count
+            && let Some((index, change)) = self.changes.extract_if(.., |it| has_same_origin(it)).next()
+            && !is_stock_move
+            && change.kind != ExternalChangeKind::NoEffect
+        {
+            self.evicted_load = Some((index, change.date));
+        }
+    }
+
+    /// Records that `sender` has reversed its return of `waybill`.
+    pub fn reopen_load(&mut self, sender: NodeIndex, waybill: u64) {
+        let load = (sender, ExternalChangeKind::CancelledLoad { waybill });
+        let changes = self.changes.iter_mut().filter(|(_, change)| (change.other_depot, change.kind) == load);
+        changes.for_each(|(_, change)| change.kind = ExternalChangeKind::NoEffect);
+    }
+}
+
+impl ExternalChange {
+    fn is_stock_move(&self) -> bool {
+        matches!(self.kind, ExternalChangeKind::Arrival | ExternalChangeKind::Departure)
     }
 }
 

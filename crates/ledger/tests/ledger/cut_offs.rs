@@ -373,3 +373,90 @@ fn after_sequence_is_read_as_people_type_it() {
         assert!(text.parse::<AfterSequence>().is_err(), "{text}");
     }
 }
+
+#[test]
+fn awaited_issue_that_follows_the_count_is_reversed_like_any_later_entry() {
+    // The issue is reversed before the sheet is opened, before the count is submitted, or after that.
+    for (reversal_step, is_committed) in (0..3).flat_map(|step| [(step, false), (step, true)]) {
+        let mut valley = create_started_valley();
+        let reverse_at = |valley: &mut Valley, step| {
+            if step == reversal_step {
+                valley.queue_request(0, create_reverse(1));
+            }
+        };
+        valley.queue_request(0, create_issue(1, 5));
+        valley.queue_request(0, create_live_movement(30));
+        reverse_at(&mut valley, 0);
+        let count = merge_fields(create_count(900), valley.open_sheet(0));
+        reverse_at(&mut valley, 1);
+        if is_committed {
+            valley.commit_queue(0);
+        }
+        valley.queue_request(0, merge_fields(count, json!({"counted_sequences": [], "uncounted_sequences": [1]})));
+        reverse_at(&mut valley, 2);
+        assert_eq!((valley.commit_last_entry(0), valley.get_rice(0)), ("applied", 900), "step {reversal_step}");
+        assert_eq!(valley.list_answered_stocks(0, &create_reverse(2), "counted_reversal"), [900, 870]);
+    }
+}
+
+#[test]
+fn answer_covers_no_entry_that_is_booked_after_its_question() {
+    for issue_count in [1, 2, 100] {
+        for (answer_index, issued_quantity) in [(0, 0), (1, issue_count)] {
+            let mut valley = create_started_valley();
+            (0..issue_count).for_each(|card| valley.queue_request(0, create_issue(card, 1)));
+            let count = merge_fields(create_count(900), json!({"counted_on": "2027-03-01"}));
+            let count = valley.add_answer(0, count, "counted_entries", answer_index);
+            valley.apply_request(0, create_issue(500, 7));
+            let expected = [900 - issued_quantity, 893 - issued_quantity];
+            assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), expected);
+        }
+    }
+}
+
+#[test]
+fn answer_about_a_pending_entry_holds_when_a_boot_entry_takes_its_number() {
+    for is_committed in [false, true] {
+        let mut valley = create_started_valley();
+        let count = merge_fields(create_open_count(900), valley.open_sheet(0));
+        [10, 200].into_iter().for_each(|change| valley.queue_request(0, create_movement(change)));
+        let count = valley.add_answer(0, valley.add_answer(0, count, "counted_entries", 3), "counted_entries", 0);
+        valley.restart_node(0);
+        if is_committed {
+            valley.commit_queue(0);
+        }
+        assert_eq!(valley.compute_stock(0, count), 910);
+    }
+}
+
+#[test]
+fn figure_that_includes_a_pending_entry_asks_for_its_cut_off() {
+    let mut valley = create_started_valley();
+    valley.queue_request(0, create_live_movement(50));
+    let count = create_book_count(100_030, 100_050);
+    assert_eq!(valley.list_answered_stocks(0, &count, "count_cut_off"), [100_030, 100_080]);
+}
+
+#[test]
+fn figure_that_recurs_across_a_reversal_asks_under_a_wrong_date_too() {
+    let mut valley = create_started_valley();
+    let mistake = valley.apply_request(0, create_movement(500));
+    valley.apply_request(0, create_reverse(mistake));
+    valley.apply_request(0, create_movement(500));
+    for day_index in [365, 0] {
+        valley.fixture.set_day(day_index);
+        valley.get_question(0, &create_book_count(100_000, 100_500), "count_cut_off");
+    }
+}
+
+#[test]
+fn count_asks_about_the_confirmation_that_has_replaced_a_reversed_surplus() {
+    let mut valley = create_started_valley();
+    valley.apply_request(1, create_transfer(500, 0));
+    let surplus = valley.apply_request(0, create_open_count(100_500));
+    let count = merge_fields(create_open_count(100_500), json!({"book_quantity": valley.read_stock(0)}));
+    valley.apply_request(0, create_live_movement(-7));
+    valley.apply_request(0, create_reverse(surplus));
+    valley.apply_request(0, json!({"kind": "confirm", "item": "rice", "quantity": 500, "counterparty": 1}));
+    assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [100_493, 100_993]);
+}

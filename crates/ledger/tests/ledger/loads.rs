@@ -252,3 +252,64 @@ fn sender_changes_no_stock_of_a_receiver_that_has_resumed_or_was_moved() {
     moved_valley.apply_request(1, moved_valley.add_answer(1, create_reverse(0), "counted_by_receiver", 0));
     assert_eq!([0, 1, 2].map(|depot| moved_valley.get_rice(depot)), [0, 100_000, 200_500]);
 }
+
+#[test]
+fn count_asks_about_a_load_that_another_sender_has_evicted() {
+    let mut valley = create_valley();
+    let mut pending_valley = valley.clone();
+    valley.apply_request(1, create_reverse(0));
+    valley.cancel_waybills(2, 0, 64);
+    let count = valley.add_answer(0, create_open_count(100_500), "counted_load", 0);
+    assert_eq!(valley.get_refusal(0, &count), "cut_off_unknown");
+    let count = valley.add_answer(0, create_open_count(100_000), "counted_load", 1);
+    assert_eq!(valley.compute_stock(0, count), 100_000);
+
+    pending_valley.queue_request(0, create_open_count(100_500));
+    pending_valley.apply_request(1, create_reverse(0));
+    pending_valley.cancel_waybills(2, 0, 64);
+    assert_eq!(pending_valley.commit_last_entry(0), "answer_required");
+}
+
+#[test]
+fn confirmation_asks_about_the_sum_of_its_lines_and_only_about_counted_lots() {
+    let (mut valley, lines) = (Valley::new(), vec![json!({"item": "rice", "quantity": 200}); 3]);
+    valley.apply_request(0, create_open_count(100_600));
+    valley.apply_request(1, json!({"kind": "transfer", "lines": lines, "counterparty": 0}));
+    let confirmation = json!({"kind": "confirm", "lines": lines, "counterparty": 1, "waybill": 0});
+    assert!(valley.get_question(0, &confirmation, "counted_goods").text.contains("600 kg"));
+    assert_eq!(valley.list_answered_stocks(0, &confirmation, "counted_goods"), [100_600, 101_200]);
+
+    for lot in ["A", "B"] {
+        valley.apply_request(1, create_lot_receive(lot, Some("2029-01-01")));
+    }
+    valley.apply_request(1, json!({"kind": "transfer", "item": "amoxicillin", "quantity": 20, "counterparty": 0}));
+    let confirmation = json!({"kind": "confirm", "item": "amoxicillin", "quantity": 20, "counterparty": 1});
+    valley.apply_request(0, create_lot_count("C", 10, true));
+    assert!(valley.prepare_entry(0, &confirmation).is_ok());
+    valley.apply_request(0, create_lot_count("A", 10, true));
+    valley.apply_request(0, valley.add_answer(0, confirmation, "counted_goods", 0));
+    assert_eq!(valley.fixture.list_lots(0), ["A 10", "B 10", "C 10"]);
+}
+
+#[test]
+fn confirmation_whose_waybill_is_pending_at_the_sender_does_not_pass_a_count() {
+    let confirmation = json!({"kind": "confirm", "item": "rice", "quantity": 500, "counterparty": 1});
+    for (is_counted, expected) in
+        [(None, ("answer_required", 100_500)), (Some(true), ("applied", 100_500)), (Some(false), ("applied", 101_000))]
+    {
+        let mut valley = Valley::new();
+        valley.queue_request(0, create_open_count(100_500));
+        valley.queue_request(0, merge_fields(confirmation.clone(), json!({"is_counted": is_counted})));
+        valley.apply_request(1, create_transfer(500, 0));
+        assert_eq!((valley.commit_last_entry(0), valley.get_rice(0)), expected);
+    }
+}
+
+#[test]
+fn return_of_a_remainder_asks_behind_the_senders_count() {
+    let mut valley = create_valley();
+    valley.apply_request(0, json!({"kind": "confirm", "item": "rice", "quantity": 498, "counterparty": 1}));
+    valley.apply_request(1, create_count(99_502));
+    let request = json!({"kind": "return", "waybill": 0});
+    assert_eq!(valley.list_answered_stocks(1, &request, "counted_reversal"), [99_502, 99_504]);
+}

@@ -1,6 +1,7 @@
 //! Officers move the stock of the suspended depot 6 to depot 1. Each starts with 100,000 kg of rice on 1 March.
 
 use serde_json::{Value, json};
+use slotledger_ledger::Operation;
 
 use crate::{
     fixture::create_reverse,
@@ -121,4 +122,50 @@ fn move_is_a_count_of_zero_at_its_source() {
     valley.apply_request(6, create_count(10));
     let sequence = valley.apply_request(6, create_movement(900));
     assert_eq!(valley.compute_stock(6, create_reverse(sequence)), 10);
+}
+
+#[test]
+fn no_sender_evicts_a_move_from_the_count_at_its_destination() {
+    let mut valley = create_valley(5000);
+    let count = merge_fields(create_count(99_000), valley.open_sheet(1));
+    valley.apply_request(1, create_movement(-1));
+    valley.move_stock(6, 1, Value::Null).unwrap();
+    valley.cancel_waybills(2, 1, 300);
+    assert_eq!(valley.compute_stock(1, count), 103_999);
+}
+
+#[test]
+fn search_for_a_figure_passes_a_move_whichever_depot_has_submitted_it() {
+    for submitting_depot in [0, 1] {
+        let mut valley = create_valley(5000);
+        let mut counts = Vec::new();
+        for step in 0..3 {
+            let stock = valley.read_stock(1);
+            counts.push(merge_fields(create_count(stock - 3), json!({"book_quantity": stock})));
+            valley.apply_request(1, create_movement(-5));
+            if step == 1 {
+                let proposal = valley.fixture.create_proposal(Operation::MoveStock { from: 6, to: 1 });
+                for request in valley.fixture.sign_proposal(proposal, &[0, 1]).to_requests().unwrap() {
+                    valley.queue_request(submitting_depot, json!(request));
+                }
+                assert_eq!(valley.commit_last_entry(submitting_depot), "applied");
+                valley.apply_request(1, create_movement(-5));
+            }
+        }
+        counts.into_iter().for_each(|count| assert_eq!(valley.compute_stock(1, count), 104_977));
+    }
+}
+
+#[test]
+fn reversal_of_an_entry_between_two_moves_asks_only_about_the_second() {
+    let mut valley = create_valley(5000);
+    valley.move_stock(6, 1, Value::Null).unwrap();
+    valley.resume_depot(6);
+    valley.apply_request(6, merge_fields(create_movement(900), json!({"occurred_on": "now"})));
+    let write_off = valley.apply_request(6, merge_fields(create_movement(-100), json!({"occurred_on": "now"})));
+    assert_eq!(valley.compute_stock(6, create_reverse(write_off)), 900);
+    valley.fixture.suspend_depots(&[6]).unwrap();
+    valley.move_stock(6, 1, Value::Null).unwrap();
+    valley.resume_depot(6);
+    assert_eq!(valley.list_answered_stocks(6, &create_reverse(write_off), "counted_reversal"), [0, 100]);
 }

@@ -12,7 +12,7 @@ use slotledger_ledger::{
     PastEntry, PrepareError, Question,
 };
 
-use crate::fixture::{DEPOT_COUNT, Fixture};
+use crate::fixture::{DEPOT_COUNT, Fixture, create_reverse, create_transfer};
 
 pub fn merge_fields(mut request: Value, fields: impl serde::Serialize) -> Value {
     let Value::Object(fields) = json!(fields) else { panic!("fields must be an object") };
@@ -283,6 +283,15 @@ impl Valley {
             statement => json!({"move_stated_stock": merge_fields(depots, statement)}),
         };
         self.fixture.submit_operation(serde_json::from_value(operation).unwrap())
+    }
+
+    /// Lets `sender` book, take back and reopen `waybill_count` waybills of rice to `receiver`.
+    pub fn cancel_waybills(&mut self, sender: NodeIndex, receiver: NodeIndex, waybill_count: usize) {
+        for _ in 0..waybill_count {
+            let waybill = self.apply_request(sender, create_transfer(1, receiver));
+            let sequence = self.apply_request(sender, json!({"kind": "return", "waybill": waybill}));
+            self.apply_request(sender, create_reverse(sequence));
+        }
     }
 
     pub fn resume_depot(&mut self, depot: NodeIndex) {

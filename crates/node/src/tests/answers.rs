@@ -1,6 +1,7 @@
 //! Questions, and the retries of answered requests.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 use slotledger_ledger::AfterSequence;
@@ -137,8 +138,8 @@ fn counted_ids_name_a_pending_entry_also_after_its_number_has_changed() {
     post_entry(node, "count", count.clone(), 0).assert_problem(422, "counted_ids names \"missing\"");
     count["counted_ids"] = json!(["counted"]);
     let question = post_entry(node, "count", count.clone(), 0).json["question"].take();
-    assert_eq!(question["answers"][0]["fields"]["counted_sequences"].as_array().map(Vec::len), Some(1), "{question}");
-    count["is_counted"] = false.into();
+    // The answer names two pending entries, and the restart changes the numbers of both.
+    count.as_object_mut().unwrap().extend(question["answers"][1]["fields"].as_object().unwrap().clone());
 
     cluster.restart_first_node(|_| ());
     cluster.nodes.extend(cluster.configs[2..].iter().map(RunningNode::start));
@@ -199,13 +200,12 @@ fn sheet_keeps_later_entries_if_an_old_disk_lacks_only_pending_entries() {
     let receipt = json!({"kind": "receive", "item": "rice", "quantity": 7, "occurred_on": "now"});
     assert_eq!(post_entry(&cluster.nodes[0], "first", receipt.clone(), 180).json["outcome"], "applied");
     cluster.nodes.drain(1..).for_each(RunningNode::stop_node);
-    let paths = fs::read_dir(&cluster.configs[0].data_dir).unwrap().map(|entry| entry.unwrap().path());
-    let files = Vec::from_iter(paths.filter_map(|path| Some((fs::read(&path).ok()?, path))));
+    let files = read_files(&cluster.configs[0].data_dir);
     for id in ["a", "b", "c"] {
         assert_eq!(post_entry(&cluster.nodes[0], id, receipt.clone(), 0).status, 202);
     }
     let count = open_sheet(&cluster, 900);
-    cluster.restart_first_node(|_| files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap()));
+    cluster.restart_first_node(|config| restore_files(&config.data_dir, &files));
     cluster.nodes.extend(cluster.configs[1..].iter().map(RunningNode::start));
     cluster.nodes[0].wait_until_ready();
     for id in ["d", "e", "f"] {
@@ -258,4 +258,32 @@ fn book_quantity_asks_only_about_the_receipt_that_was_pending_when_it_was_read()
     let (codes, _, reply) = answer_questions(&cluster.nodes[0], "count", count);
     assert_eq!((json!(codes), &reply["outcome"]), (json!(["counted_entries"]), &json!("applied")));
     assert_eq!(cluster.get_stock("rice"), 907);
+}
+
+#[test]
+fn sheet_from_an_old_disk_that_has_not_caught_up_asks_about_the_entries_that_it_lacks() {
+    let mut cluster = Cluster::start(get_today());
+    let receipt = json!({"kind": "receive", "item": "rice", "quantity": 7, "occurred_on": "now"});
+    assert_eq!(post_entry(&cluster.nodes[0], "first", receipt.clone(), 180).json["outcome"], "applied");
+    let mut files = Vec::new();
+    cluster.restart_first_node(|config| files = read_files(&config.data_dir));
+    cluster.nodes[0].wait_until_ready();
+    assert_eq!(post_entry(&cluster.nodes[0], "second", receipt, 180).json["outcome"], "applied");
+    cluster.nodes.drain(1..).for_each(RunningNode::stop_node);
+    cluster.restart_first_node(|config| restore_files(&config.data_dir, &files));
+    let count = open_sheet(&cluster, 900);
+    cluster.nodes.extend(cluster.configs[1..].iter().map(RunningNode::start));
+    cluster.nodes[0].wait_until_ready();
+    let (codes, _, reply) = answer_questions(&cluster.nodes[0], "count", count);
+    assert_eq!((json!(codes), cluster.get_stock("rice")), (json!(["counted_entries"]), 900), "{reply}");
+}
+
+fn read_files(directory: &Path) -> Vec<(Vec<u8>, PathBuf)> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter_map(|path| Some((fs::read(&path).ok()?, path))).collect()
+}
+
+fn restore_files(directory: &Path, files: &[(Vec<u8>, PathBuf)]) {
+    read_files(directory).iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
+    files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
 }

@@ -52,7 +52,10 @@ fn count_includes_a_pending_row_of_an_earlier_date() {
 fn count_asks_about_a_row_of_its_date() {
     let cluster = Cluster::start(get_today());
     import_row(&cluster, "write_off", get_today(), 180);
-    assert_eq!(commit_count(&cluster, answer_question(&cluster, "counted_entries", "is_counted", json!(true))), 19_900);
+    assert_eq!(
+        commit_count(&cluster, answer_question(&cluster, "counted_entries", "counted_sequences", json!([1]))),
+        19_900
+    );
 }
 
 #[test]

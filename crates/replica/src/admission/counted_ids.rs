@@ -2,8 +2,7 @@
 //!
 //! A pending entry has no final number, because the node's own entries may overtake it. Its id is stable.
 
-use serde_json::Value;
-use slotledger_ledger::{EntryRequest, Question};
+use slotledger_ledger::EntryRequest;
 
 use super::attempt::Context;
 use crate::queue::SubmissionQueue;
@@ -45,14 +44,4 @@ pub(super) fn add_sequences(request: &EntryRequest, sequences: &[u64]) -> EntryR
     }
     request.counted_sequences.get_or_insert_default().extend(sequences);
     request
-}
-
-/// Removes `sequences` from the answers of `question`, since they may name other entries when an answer arrives.
-pub(super) fn remove_sequences(mut question: Question, sequences: &[u64]) -> Question {
-    for answer in &mut question.answers {
-        if let Some(Value::Array(values)) = answer.fields.get_mut("counted_sequences") {
-            values.retain(|value| value.as_u64().is_none_or(|sequence| !sequences.contains(&sequence)));
-        }
-    }
-    question
 }

@@ -21,9 +21,7 @@ pub(super) fn prepare_entry<S: Store>(
     let request = &counted_ids::add_sequences(request, &sequences);
     ledger.prepare_entry(depot, &context.list_queued_entries(), request, context).map_err(|error| match error {
         PrepareError::Request(error) => error.into(),
-        PrepareError::Question(question) => {
-            Refusal::Question(counted_ids::remove_sequences(question, &sequences)).into()
-        }
+        PrepareError::Question(question) => Refusal::Question(question).into(),
         PrepareError::Refused(rejection) => Refusal::Contradiction(rejection.describe(ledger.catalog())).into(),
         PrepareError::History(error) => AdmissionError::Store(error),
     })

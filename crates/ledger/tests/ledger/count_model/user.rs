@@ -13,6 +13,8 @@ use crate::valley::merge_fields;
 
 /// Numbers from this one on name what other depots did, in the order of the commits.
 const FIRST_EXTERNAL_ID: u64 = 1 << 52;
+/// Numbers from this one on name pending entries by their tickets.
+const FIRST_TICKET_ID: u64 = 1 << 51;
 const MAX_QUESTION_COUNT: usize = 100;
 
 /// A pending entry.
@@ -183,7 +185,8 @@ impl History {
         if let Some(index) = id.checked_sub(FIRST_EXTERNAL_ID) {
             return self.external_events[&(depot, GOODS[goods].0)][index as usize];
         }
-        let queue_index = id.checked_sub(self.valley.fixture.ledger.get_next_sequence(depot));
+        let first_ticket = self.valley.get_last_ticket(depot) + 1 - self.valley.count_queued_entries(depot);
+        let queue_index = id.checked_sub(FIRST_TICKET_ID + first_ticket);
         queue_index.map_or_else(
             || self.entry_events[&(depot, id)],
             |index| self.pending_entries[&depot][index as usize].document.event,
