@@ -102,7 +102,9 @@ impl Deployment {
 
     /// Runs `script` with the paths and addresses of `machine`.
     fn run_script(&self, machine: &str, script: &str) -> String {
-        let (root, listen_address) = (self.get_path(machine), self.get_listen_address(machine));
+        // Officers use the first depot's node.
+        let node = if OFFICERS.contains(&machine) { DEPOTS[0] } else { machine };
+        let (root, listen_address) = (self.get_path(machine), self.get_listen_address(node));
         let replacements = [
             (" /etc/", r#" "$ROOT"/etc/"#.to_owned()),
             (" /var/", r#" "$ROOT"/var/"#.to_owned()),
@@ -121,8 +123,9 @@ impl Deployment {
             .envs([("ROOT", &root), ("SLOTLEDGER_STATE_DIR", &root)])
             .env("SLOTLEDGER_CONFIG", root.join("etc/slotledger/node.toml"))
             .env("SLOTLEDGER_URL", format!("http://{listen_address}"))
-            .env("SLOTLEDGER_TOKEN", self.get_token(machine).unwrap_or_default())
+            .env("SLOTLEDGER_TOKEN", self.get_token(node).unwrap_or_default())
             .env("HEIGHT", fs::read_to_string(self.get_path("height")).unwrap_or_default())
+            .env("ID", fs::read_to_string(self.get_path("proposal-id")).unwrap_or_default())
             .env("NAME", machine)
             .current_dir(&root)
             .stdout(open_log())
@@ -187,7 +190,11 @@ fn every_procedure_of_the_manual_runs() {
     let sheet = fs::read_to_string(deployment.get_path("hilltop/stocktake.csv")).unwrap();
     assert!(sheet.contains("count,amoxicillin,AX-7,2099-07-31,,"), "{sheet}");
 
-    deployment.commit_operation("set-ration");
+    let output = deployment.run_block(&[hilltop], "set-ration");
+    let id = output.rsplit_once("\nproposal ").unwrap().1.lines().next().unwrap();
+    fs::write(deployment.get_path("proposal-id"), id).unwrap();
+    deployment.run_block(&OFFICERS[..1], "admin approve");
+    assert!(deployment.run_block(&OFFICERS[1..], "admin approve").contains(r#"1 of 2 approvals: ["amina"]"#));
     let household: Value = client.read("/v1/households/SV-0412-00731", &[]).unwrap();
     assert_eq!(household["home_depot_name"], "Hilltop");
     assert_eq!(household["allowances"][0]["remaining"], 3 * 10_000 - 12_500 - 6000);

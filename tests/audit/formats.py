@@ -13,6 +13,7 @@ FaultKind = Literal["crash", "wipe", "rollback", "pause", "cut_off", "slow_disk"
 
 DISK_LOSS_KINDS: tuple[FaultKind, ...] = ("wipe", "rollback")
 ENTRIES_PATH = "/v1/entries"
+PROPOSALS_PATH = "/v1/admin/proposals"
 COMMITTEE_CHANGES_PATH = "/v1/committee/changes"
 CONTENT_FIELDS = (
     *("kind", "item", "quantity", "lines", "lot", "expires_on", "household", "recipient", "new_card", "issued_on"),

@@ -7,11 +7,11 @@ from functools import partial
 
 from verify_commit import HEADER_HASHES, Committee, compute_hash, verify_certificate, verify_entries
 
-from .formats import Exchange, Json
+from .formats import PROPOSALS_PATH, Exchange, Json
 from .history import History, Observations
 from .model import ModelLedger
 
-READ_PATHS = ("/v1/balances", "/v1/households/")
+READ_PATHS = ("/v1/balances", "/v1/households/", PROPOSALS_PATH)
 
 
 def get_committee(history: History, height: int) -> Committee:
@@ -93,6 +93,9 @@ def is_read_correct(exchange: Exchange, model: ModelLedger) -> bool:
         depot = exchange.query.get("depot")
         expected_stock = {key: stock for key, stock in model.stock.items() if depot in (None, key[0])}
         return {(row["depot"], row["item"]): row["stock"] for row in exchange.reply["balances"]} == expected_stock
+    if exchange.path == PROPOSALS_PATH:
+        publications = (proposal["publication"] for proposal in exchange.reply["proposals"])
+        return {(each["publisher"], each["body_hash"]) for each in publications} == model.proposals.list_body_hashes()
     card = int(exchange.path.rpartition("/")[2])
     if card in model.replaced_cards:
         return (exchange.reply["status"], exchange.reply["allowances"]) == ("replaced", [])
@@ -109,6 +112,7 @@ def check_ledger_rules(history: History) -> Observations:
             reads[exchange.reply["height"]].append(exchange)
     model = ModelLedger(history.genesis)
     for height in sorted({*reads, *history.blocks}):
+        model.proposals.failed_depots.clear()
         for entry in history.blocks.get(height, {}).get("entries", []):
             expected = model.apply_entry(entry)
             yield entry["outcome"] == expected, f"block {height}: expected {expected} for {entry}"

@@ -9,6 +9,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import TypeVar
 
+from .approvals import PendingProposals
 from .formats import Json
 from .history import SYSTEM_KINDS
 from .workload import EXPIRED_DATE, LOT_GOODS, REGISTERED_CARDS, is_reversal_counted
@@ -63,6 +64,7 @@ class ModelLedger:
         self.replaced_cards: set[int] = set()
         # The position of the flag of each depot and card. The workload reverses no flag.
         self.flags: dict[tuple[int, int], tuple[int, int]] = {}
+        self.proposals = PendingProposals()
 
     def get_household(self, card: int) -> int:
         return self.households.get(card, card)
@@ -83,6 +85,8 @@ class ModelLedger:
     def execute_entry(self, entry: Json, position: tuple[int, int]) -> Effect | None:
         depot = entry["depot"]
         match entry["kind"]:
+            case "admin":
+                return Effect() if self.proposals.execute_fragment(depot, entry["fragment"]) else None
             case kind if kind in SYSTEM_KINDS:
                 return Effect()
             case "flag":

@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from . import ledger_checks, submission_checks, timing_checks
 from .checker import CHECKS, Check
-from .formats import COMMITTEE_CHANGES_PATH, Exchange, Fault, Json
+from .formats import COMMITTEE_CHANGES_PATH, PROPOSALS_PATH, Exchange, Fault, Json
 from .history import History, Submission
 
 Mutation = Callable[[History], None]
@@ -88,6 +88,12 @@ def refuse_block_outside_gap(history: History) -> None:
 def serve_block_inside_gap(history: History) -> None:
     for status in history.get_successes("/v1/status"):
         status.reply["history_gaps"] = [{"first_height": 1, "last_height": 2}]
+
+
+@register_mutation(ledger_checks.check_ledger_rules)
+def list_unpublished_proposal(history: History) -> None:
+    publication = {"publisher": 0, "body_hash": bytes(32).hex()}
+    history.get_successes(PROPOSALS_PATH)[-1].reply["proposals"].append({"publication": publication})
 
 
 @register_mutation(ledger_checks.check_ledger_rules)

@@ -4,6 +4,7 @@ import asyncio
 import gzip
 import random
 import sys
+import time
 from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,8 +13,8 @@ from typing import Any
 import aiohttp
 
 from .clients import Client, DepotClient, Transport
-from .formats import COMMITTEE_CHANGES_PATH, ENTRIES_PATH, Endpoint, Json, read_endpoints
-from .officers import run_operations
+from .formats import COMMITTEE_CHANGES_PATH, ENTRIES_PATH, PROPOSALS_PATH, Endpoint, Json, read_endpoints
+from .officers import run_operations, run_program, run_publication
 from .workload import SHARED_CARDS, Workload, generate_arrivals
 
 READER_COUNT = 8
@@ -53,7 +54,8 @@ class Recorder:
         if await self.has_rule_version(2):
             await self.wait_for_tasks("operations", background_tasks[-1:])
         print(LOAD_STARTED_LINE, flush=True)
-        await self.wait_for_tasks("drain", await self.generate_load())
+        approvals = asyncio.create_task(self.run_approvals(program, officer_key, background_tasks[-1]))
+        await self.wait_for_tasks("drain", [approvals, *await self.generate_load()])
         await self.run_phase("retry", (depot.commit_entry(request) for depot, request in self.requests))
         height = self.transport.highest_height
         await self.run_phase("final state", (self.read_final_state(node, height) for node in self.nodes))
@@ -95,6 +97,19 @@ class Recorder:
         await run_operations(program, officer_key, self.nodes[0])
         status = await Client("officers", self.transport).call_until_answered(self.nodes[0], "/v1/status", {})
         self.workload.ledger_date = status.reply["date"]
+
+    async def run_approvals(self, program: Path, officer_key: Path, operations: asyncio.Task[None]) -> None:
+        """During the load, publish and decide proposals, and read the pending ones. Earlier releases cannot."""
+        end_s, generator = time.time() + self.load.duration_s, random.Random(self.load.seed)
+        if not operations.done() or await run_program(program, ["admin", "publish", "-h"], ".", self.nodes[0]) is None:
+            return
+        client = Client("proposals", self.transport)
+        while time.time() < end_s:
+            publication = asyncio.create_task(run_publication(program, officer_key, self.nodes, generator))
+            while not publication.done():
+                await client.call_node(generator.choice(self.nodes), PROPOSALS_PATH, {})
+                await asyncio.sleep(MONITOR_INTERVAL_S)
+            publication.result()
 
     async def enable_stated_facts(self) -> None:
         await self.wait_for_rule_version(4)

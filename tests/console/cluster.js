@@ -34,7 +34,7 @@ export async function waitUntil(check) {
 }
 
 /** @returns {string} */
-function getBinaryPath() {
+export function getBinaryPath() {
   return process.env.SLOTLEDGER_BINARY ?? assert.fail("SLOTLEDGER_BINARY is not set; use tests/console/run");
 }
 

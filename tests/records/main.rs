@@ -1,5 +1,6 @@
 //! `import`, `export`, `report`, `verify`, `restore` and `admin`, on real processes.
 
+mod approvals;
 mod commands;
 mod deployment;
 mod export;

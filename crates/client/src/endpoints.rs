@@ -6,7 +6,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotledger_http_api::{
     AtHeight, Balances, CommitteeChanges, DateReply, DateStatement, Entries, EntryReply, Lots, NewNote, NodeStatus,
-    Note, Notes, Prediction, Predictions, ProposalPrediction, Session, Signers, Stocktake, Transfers, Waybills,
+    Note, Notes, PendingProposals, Prediction, Predictions, ProposalPrediction, Session, Signers, Stocktake, Transfers,
+    Waybills,
 };
 use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView, Proposal};
 
@@ -87,6 +88,21 @@ impl Client {
     /// Returns the officers, the next nonce and the latest operations.
     pub fn get_admin_view(&self) -> Result<AtHeight<AdminView>, ClientError> {
         self.read("/v1/admin", &[])
+    }
+
+    /// Returns all pages of the pending and decided proposals whose id starts with `id_prefix`.
+    pub fn list_proposals(&self, id_prefix: &str) -> Result<PendingProposals, ClientError> {
+        let read_page = |publisher: u16| {
+            let query = [("id", id_prefix.to_owned()), ("from_publisher", publisher.to_string())];
+            self.read::<PendingProposals>("/v1/admin/proposals", &query)
+        };
+        let mut list = read_page(0)?;
+        while let Some(publisher) = list.next_publisher {
+            let page = read_page(publisher)?;
+            list.proposals.extend(page.proposals);
+            list.next_publisher = page.next_publisher.filter(|&next_publisher| next_publisher > publisher);
+        }
+        Ok(list)
     }
 
     /// Returns the signers of the next height.

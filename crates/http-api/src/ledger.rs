@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{NodeIndex, PublicKey};
-use slotledger_ledger::{AfterSequence, Balance, DepotView, FlagView, LotCode, LotView, TransferView, WaybillView};
+use slotledger_ledger::{
+    AfterSequence, Balance, DecidedProposal, DepotView, FlagView, LotCode, LotView, PendingProposal, TransferView,
+    WaybillView,
+};
 use utoipa::ToSchema;
 
 /// A part of the state, with the height that it reflects.
@@ -102,4 +105,18 @@ pub struct Signer {
 pub struct ProposalPrediction {
     /// Why the ledger would reject the proposal, or drop it when it is due; null if it would apply.
     pub error: Option<String>,
+}
+
+/// The reply of `GET /v1/admin/proposals`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PendingProposals {
+    /// The number of approvals that a proposal needs.
+    pub threshold: usize,
+    /// The pending proposals, by publisher and age.
+    pub proposals: Vec<PendingProposal>,
+    /// The `from_publisher` of the next page, or null after the last.
+    #[schema(value_type = Option<u16>)]
+    pub next_publisher: Option<NodeIndex>,
+    /// On the first page, the published proposals among the last 256 operations.
+    pub decided: Vec<DecidedProposal>,
 }

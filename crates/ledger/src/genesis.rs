@@ -11,7 +11,8 @@ use slotledger_crypto::{Digest, NodeIndex, PublicKey, Signature};
 
 use crate::{
     AdminError, Card, Catalog, CatalogError, Committee, CommitteeError, Date, Depot, FIRST_RULE_VERSION, Item,
-    LateIssuePolicy, Officers, ProvenKey, RULE_VERSION, Recipient, Register, UtcOffset, admin::check_no_negation,
+    LateIssuePolicy, Officers, ProvenKey, RULE_VERSION, Recipient, Register, UtcOffset,
+    admin::{check_no_negation, validate_officer_names},
     state::append_value,
 };
 
@@ -41,6 +42,8 @@ pub struct GenesisParameters {
     pub catalog: Catalog,
     /// The signers of administrative operations. Without officers, the settings never change.
     pub officers: Officers,
+    /// The officers' names by index, or none.
+    pub officer_names: Vec<String>,
     /// The depots that lead in turn, or none for an open election.
     pub coordinators: Vec<NodeIndex>,
     /// The initial register. While it is empty, every card number is a household of size 1.
@@ -76,6 +79,8 @@ struct GenesisFile {
     #[serde(default, skip_serializing_if = "UtcOffset::is_zero")]
     utc_offset: UtcOffset,
     officers: Officers,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    officer_names: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     coordinators: Vec<NodeIndex>,
     nodes: Vec<GenesisNode>,
@@ -135,6 +140,7 @@ impl GenesisParameters {
             nodes: public_keys.into_iter().map(|public_key| GenesisNode { public_key, weight: 1 }).collect(),
             catalog: Catalog { items, ..Catalog::default() },
             officers: Officers::default(),
+            officer_names: Vec::new(),
             coordinators: Vec::new(),
             households: Register::default(),
             proofs_of_possession: Vec::new(),
@@ -180,12 +186,16 @@ impl GenesisParameters {
             nodes,
             catalog,
             officers,
+            officer_names,
             coordinators,
             households,
             proofs_of_possession: _,
         } = self;
         let mut input = format!("slotledger/{rule_version}/genesis").into_bytes();
         append_value(&(name, start_date, nodes, catalog, officers, households), &mut input);
+        if !officer_names.is_empty() {
+            append_value(&("officer_names", officer_names), &mut input);
+        }
         if !coordinators.is_empty() {
             append_value(&("coordinators", coordinators), &mut input);
         }
@@ -213,8 +223,11 @@ impl Genesis {
         {
             return Err(GenesisError::NewerVersionRequired);
         }
-        let version_4_fields =
-            [("utc_offset", !catalog.utc_offset.is_zero()), ("coordinators", !parameters.coordinators.is_empty())];
+        let version_4_fields = [
+            ("utc_offset", !catalog.utc_offset.is_zero()),
+            ("officer_names", !parameters.officer_names.is_empty()),
+            ("coordinators", !parameters.coordinators.is_empty()),
+        ];
         if let Some((field, _)) =
             version_4_fields.into_iter().find(|&(_, is_set)| is_set && parameters.rule_version < 4)
         {
@@ -222,6 +235,7 @@ impl Genesis {
         }
         parameters.catalog.validate()?;
         parameters.officers.validate()?;
+        validate_officer_names(&parameters.officer_names, &parameters.officers)?;
         if let Some(depot) = parameters.nodes.iter().position(|node| node.weight == 0) {
             return Err(CommitteeError::InvalidWeight(depot).into());
         }
@@ -290,6 +304,7 @@ impl TryFrom<GenesisFile> for Genesis {
             late_issues,
             utc_offset,
             officers,
+            officer_names,
             coordinators,
             nodes,
             households,
@@ -303,6 +318,7 @@ impl TryFrom<GenesisFile> for Genesis {
             nodes,
             catalog,
             officers,
+            officer_names,
             coordinators,
             households,
             proofs_of_possession,
@@ -328,6 +344,7 @@ impl From<Genesis> for GenesisFile {
             nodes,
             catalog: Catalog { items, recipients, depots, late_issues, utc_offset },
             officers,
+            officer_names,
             coordinators,
             households,
             proofs_of_possession,
@@ -344,6 +361,7 @@ impl From<Genesis> for GenesisFile {
             late_issues,
             utc_offset,
             officers,
+            officer_names,
             coordinators,
             nodes,
             households,

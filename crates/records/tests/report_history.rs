@@ -69,6 +69,29 @@ fn household_that_is_registered_within_the_month_counts_once() {
 }
 
 #[test]
+fn published_operations_count_from_their_approval_and_dropped_ones_never() {
+    let mut chain = create_chain(RULE_VERSION);
+    chain.append_operation(create_registration(18, 2, None));
+    let restoration = Operation::RestoreAllowance { card: Card::Number(18), item: "rice".into() };
+    let dropped_operation = Operation::ClearHomeDepot { card: Card::Number(18) };
+    let approval = chain.publish_operations(1, vec![restoration, dropped_operation, create_registration(18, 7, None)]);
+    chain.publish_operations(2, vec![create_registration(19, 9, None)]);
+    let issue = json!({"kind": "issue", "item": "rice", "quantity": 10, "household": 18});
+    chain.apply_request(0, "amina", issue.clone());
+    chain.submit_proposal(Operation::RestoreCard { card: Card::Number(18) }, 0);
+    chain.append_date(parse_date("2025-01-10"));
+    chain.append_entries(approval, true);
+    chain.append_date(parse_date("2025-02-02"));
+    chain.apply_request(0, "amina", issue);
+    let archive = open_archive(chain);
+    assert_eq!(["2025-01", "2025-02"].map(|month| get_distribution(&archive, month).unwrap().1), [2, 7]);
+    let describe_proposal = |it: &Proposal, _: &_| format!("{} {}", it.nonce, it.operation.name());
+    let rows = build_exception_report(&archive, "2025-01".parse().unwrap(), None, describe_proposal).unwrap().rows;
+    let details = Vec::from_iter(rows.into_iter().filter_map(|row| row.detail));
+    assert_eq!(details, ["0 register_households", "2 restore_allowance. 4 register_households"]);
+}
+
+#[test]
 fn late_issue_has_the_size_at_its_handover() {
     let mut chain = create_chain(RULE_VERSION);
     chain.append_operation(create_registration(18, 2, None));

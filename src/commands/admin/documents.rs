@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use slotledger_ceremony::files::{Access, create_file, format_json, read_json};
 use slotledger_crypto::{Digest, PublicKey, Signature};
-use slotledger_ledger::{AdminError, Bundle, EntryRequest, Labels, Officers, Proposal};
+use slotledger_ledger::{AdminError, Bundle, EntryRequest, Fingerprint, Labels, Officers, Proposal};
 
 use crate::output::{print_json, print_line};
 
@@ -111,8 +111,7 @@ impl ProposalFile {
     /// Prints what a signature authorizes, and a fingerprint that officers can compare by voice.
     pub fn print(&self, is_json: bool) -> anyhow::Result<()> {
         let lines = self.describe_proposals();
-        let digest = blake3::hash(&self.list_messages()?.concat());
-        let fingerprint = digest.as_bytes()[..16].chunks(2).map(hex::encode).collect::<Vec<_>>().join("-");
+        let fingerprint = Fingerprint::compute(&self.list_messages()?.concat()).to_string();
         let chain_id = hex::encode(self.chain_id);
         if is_json {
             return print_json(

@@ -3,8 +3,10 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
+use hex::FromHex;
 use slotledger_client::Client;
+use slotledger_crypto::Digest;
 use slotledger_http_api::{DepotCondition, DepotHealth, ProposalPrediction, Signers};
 use slotledger_ledger::{Committee, Operation, Proposal};
 
@@ -14,6 +16,16 @@ const MAX_PREDICTED_REGISTRATIONS: usize = 150;
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(10);
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PREDICTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn fetch_chain_id(client: &Client) -> anyhow::Result<Digest> {
+    Digest::from_hex(client.get_status()?.chain_id).context("the node's chain_id is malformed")
+}
+
+pub fn check_chain(client: &Client, chain_id: &Digest) -> anyhow::Result<()> {
+    let is_same_chain = fetch_chain_id(client)? == *chain_id;
+    ensure!(is_same_chain, "the proposal belongs to chain {}, and the node to another", hex::encode(chain_id));
+    Ok(())
+}
 
 pub fn fetch_committee(client: &Client) -> anyhow::Result<Committee> {
     let Signers { nodes, .. } = client.get_committee()?;

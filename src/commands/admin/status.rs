@@ -22,8 +22,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return print_json(&reply);
     }
     print_line(format!("height {}", reply.height))?;
-    let AdminView { officers, next_nonce, registered_count, scheduled, results, coordinators, .. } = reply.content;
-    print_line(format!("{} of {} officers must sign", officers.threshold, officers.public_keys.len()))?;
+    let AdminView { officers, officer_names, next_nonce, registered_count, scheduled, results, coordinators, .. } =
+        reply.content;
+    print_line(format!(
+        "{} of {} officers must sign: {}",
+        officers.threshold,
+        officer_names.len(),
+        officer_names.join(", ")
+    ))?;
     print_line(format!("{registered_count} registered households\nnext nonce {next_nonce}"))?;
     let catalog = client.get_catalog()?;
     if !coordinators.is_empty() {

@@ -9,7 +9,7 @@ use slotledger_client::{Client, EntryReply, EntryStatus};
 use slotledger_crypto::{Digest, PublicKey, Scheme, Signature};
 
 use super::documents::{ProposalFile, Signable, SignatureFile};
-use super::preconditions::check_quorum;
+use super::preconditions::{check_chain, check_quorum};
 use crate::bulk_submission::{TimeoutArguments, commit_in_order};
 use crate::connection::ConnectionArguments;
 use crate::output::{print_json, print_line};
@@ -38,11 +38,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let file = ProposalFile::read(&arguments.proposal_path)?;
     let signature_files = read_signature_files(&arguments.signature_paths, &file)?;
     let client = arguments.connection.connect()?;
-    let chain_id = hex::encode(file.chain_id);
-    ensure!(
-        client.get_status()?.chain_id == chain_id,
-        "the proposal belongs to chain {chain_id}, and the node to another"
-    );
+    check_chain(&client, &file.chain_id)?;
     let mut results = Vec::new();
     let mut drop_causes = Vec::new();
     for (index, signable) in file.list_signables()?.iter().enumerate() {

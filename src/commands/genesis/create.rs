@@ -11,7 +11,7 @@ use slotledger_ledger::{
     Catalog, Date, Depot, Genesis, GenesisParameters, Item, LateIssuePolicy, Recipient, UtcOffset,
 };
 
-use super::depot_keys::pair_depot_keys;
+use super::key_files::{pair_depot_keys, read_officer_keys};
 use crate::commands::import::FormatArguments;
 use crate::output::{print_json, print_table};
 
@@ -28,8 +28,8 @@ pub struct Arguments {
     /// The catalog's order assigns the indexes; without [[depots]], this order does
     #[arg(long = "depots", value_name = "[NAME=]FILE", num_args = 1.., required = true)]
     depot_key_paths: Vec<PathBuf>,
-    /// The officers' .pub files
-    #[arg(long = "officers", value_name = "FILE", num_args = 1.., required = true)]
+    /// The officers' .pub files, each named after its officer unless NAME= states the name
+    #[arg(long = "officers", value_name = "[NAME=]FILE", num_args = 1.., required = true)]
     officer_key_paths: Vec<PathBuf>,
     /// The number of officers who must sign an administrative operation
     #[arg(long, value_name = "COUNT")]
@@ -84,17 +84,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let coordinators = arguments.coordinators.iter().map(find_depot).collect::<Result<_, _>>()?;
     let household_count = households.len();
     let depot_names = Vec::from_iter(catalog.depots.iter().map(|depot| format!(" ({})", depot.name)));
+    let (officer_keys, officer_names) = read_officer_keys(&arguments.officer_key_paths)?;
     let genesis = Genesis::from_parameters(GenesisParameters {
         name: arguments.name,
         start_date: arguments.start_date,
         catalog,
+        officer_names,
         coordinators,
         households: households.into(),
-        ..GenesisParameters::from_proven_keys(
-            &read_public_keys(&depot_key_paths)?,
-            &read_public_keys(&arguments.officer_key_paths)?,
-            arguments.threshold,
-        )
+        ..GenesisParameters::from_proven_keys(&read_public_keys(&depot_key_paths)?, &officer_keys, arguments.threshold)
     })?;
     let link_key = publish_genesis(&genesis, &arguments.output_directory)?;
     let fingerprint = compute_fingerprint(&genesis.chain_id(), genesis.committee(), &link_key);

@@ -1,8 +1,10 @@
 //! `slotledger genesis`.
 
 mod create;
-mod depot_keys;
 mod join;
+mod key_files;
+
+pub use key_files::read_officer_keys;
 
 /// Start a ledger from public keys, or configure a depot's node for one
 #[derive(clap::Args)]

@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Aggregate, Digest};
 
-use super::{AdminError, Labels, LabelsHash, Operation, Proposal, message::AdminMessage};
+use super::{
+    AdminError, Labels, LabelsHash, Operation, Proposal,
+    message::{AdminMessage, decode_body},
+};
 use crate::{Catalog, EntryRequest, state::encode_value};
 
 /// The first rule version with [`Bundle`].
@@ -77,7 +80,7 @@ impl Bundle {
 
     /// Decodes and validates the postcard form `body`.
     pub(crate) fn from_body(body: &[u8]) -> Result<Self, AdminError> {
-        let Ok((bundle, [])) = postcard::take_from_bytes::<Self>(body) else { return Err(AdminError::Malformed) };
+        let bundle: Self = decode_body(body)?;
         bundle.validate().map(|()| bundle)
     }
 

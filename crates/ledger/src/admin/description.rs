@@ -62,11 +62,8 @@ impl Describer<'_> {
                 format!("depots may issue lot {lot} of {} again", self.name_item(item))
             }
             Operation::SetDate(date) => format!("the ledger's date becomes {date}"),
-            Operation::SetOfficers { threshold, keys } => format!(
-                "replace all officers; {threshold} of these {} must sign from then on: {}",
-                keys.len(),
-                Vec::from_iter(keys.iter().map(name_key)).join(", ")
-            ),
+            Operation::SetOfficers { threshold, keys } => describe_officers(*threshold, keys, &[]),
+            Operation::SetNamedOfficers { threshold, keys, names } => describe_officers(*threshold, keys, names),
             Operation::CancelScheduled { nonce, .. } => format!("drop the scheduled operation with nonce {nonce}"),
             Operation::SetWeight { depot, weight } => {
                 format!("{} gets weight {weight} in the sharing of spare airtime", self.name_depot(*depot))
@@ -279,6 +276,16 @@ fn format_quantity(quantity: u64, unit: &str) -> String {
     let item = Item::new("", Category::Ration, unit, 0);
     let text = item.format_quantity(quantity);
     if item.get_display_unit() == unit { text } else { format!("{text} ({quantity} {unit})") }
+}
+
+fn describe_officers(threshold: usize, keys: &[ProvenKey], names: &[String]) -> String {
+    let officers = Vec::from_iter(keys.iter().enumerate().map(|(index, key)| name_holder(names.get(index), key)));
+    format!("replace all officers; {threshold} of these {} must sign from then on: {}", keys.len(), officers.join(", "))
+}
+
+fn name_holder(name: Option<&String>, key: &ProvenKey) -> String {
+    name.filter(|name| !name.is_empty())
+        .map_or_else(|| name_key(key), |name| format!("{name:?} with {}", name_key(key)))
 }
 
 fn name_key(key: &ProvenKey) -> String {

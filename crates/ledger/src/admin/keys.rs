@@ -8,9 +8,10 @@ use slotledger_crypto::{
 };
 
 use super::AdminError;
-use crate::Committee;
+use crate::{Committee, entry::is_valid_text};
 
 const MAX_OFFICER_COUNT: usize = 16;
+const MAX_NAME_BYTES: usize = 80;
 const RECIPIENTS_DOMAIN: &[u8] = b"slotledger/1/link key recipients";
 const CIPHERTEXT_BYTES: usize = 16;
 
@@ -45,6 +46,20 @@ pub(crate) fn check_no_negation(public_keys: &[PublicKey], role: &str) -> Result
     PublicKey::find_negation(public_keys).map_or(Ok(()), |index| {
         Err(AdminError::Invalid(format!("the public key of {role} {index} is the negation of another {role}'s")))
     })
+}
+
+/// Checks that `names` are at most one for each of `officers`, and that those which are not empty are distinct.
+pub(crate) fn validate_officer_names(names: &[String], officers: &Officers) -> Result<(), AdminError> {
+    let mut seen_names = HashSet::new();
+    let is_valid = |name: &String| {
+        name.is_empty() || is_valid_text(name, MAX_NAME_BYTES) && seen_names.insert(name.to_lowercase())
+    };
+    if names.len() > officers.public_keys.len() || !names.iter().all(is_valid) {
+        return Err(AdminError::Invalid(format!(
+            "the officers' names {names:?} must be distinct, one for each key, and of at most {MAX_NAME_BYTES} bytes"
+        )));
+    }
+    Ok(())
 }
 
 /// The people who may authorize operations.

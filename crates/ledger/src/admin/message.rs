@@ -2,33 +2,61 @@
 
 use slotledger_crypto::Aggregate;
 
-use super::AdminError;
+use super::{AdminError, publication::Approval};
 use crate::{
     EntryKind, EntryRequest, Fragment, MAX_FRAGMENT_BYTES,
     certificate::{take_aggregate, write_aggregate},
+    state::encode_value,
 };
 
 /// The largest encoded message.
 pub const MAX_OPERATION_BYTES: usize = 256 * MAX_FRAGMENT_BYTES;
 
-const TAG_SIGNED_PROPOSAL: u8 = 1;
-const TAG_SIGNED_BUNDLE: u8 = 2;
+const KIND_SIGNED_PROPOSAL: u8 = 1;
+const KIND_SIGNED_BUNDLE: u8 = 2;
+const KIND_PUBLICATION: u8 = 3;
+const KIND_APPROVAL: u8 = 4;
+const KIND_WITHDRAWAL: u8 = 5;
 
 /// A message whose `body` is not decoded yet. Decoding many keys is slow, so the ledger verifies signatures first.
 pub(crate) enum AdminMessage<'a> {
     /// A [`super::Proposal`] with its officers' signatures.
-    SignedProposal { aggregate: Aggregate, body: &'a [u8] },
+    SignedProposal {
+        aggregate: Aggregate,
+        body: &'a [u8],
+    },
     /// A [`super::Bundle`] with its officers' signatures.
-    SignedBundle { aggregate: Aggregate, body: &'a [u8] },
+    SignedBundle {
+        aggregate: Aggregate,
+        body: &'a [u8],
+    },
+    /// A [`super::Bundle`] that waits for approvals. `tag` exposes a mixture of two clients' fragments.
+    Publication {
+        tag: u64,
+        body: &'a [u8],
+    },
+    Approval(Approval),
+    /// The end of one of the submitting depot's publications.
+    Withdrawal {
+        tag: u64,
+    },
 }
 
 impl<'a> AdminMessage<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self, AdminError> {
-        let (&tag, mut body) = bytes.split_first().ok_or(AdminError::Malformed)?;
+        let (&kind, mut body) = bytes.split_first().ok_or(AdminError::Malformed)?;
         let read_aggregate = |body: &mut &'a [u8]| take_aggregate(body).map_err(|_| AdminError::Malformed);
-        Ok(match tag {
-            TAG_SIGNED_PROPOSAL => Self::SignedProposal { aggregate: read_aggregate(&mut body)?, body },
-            TAG_SIGNED_BUNDLE => Self::SignedBundle { aggregate: read_aggregate(&mut body)?, body },
+        Ok(match kind {
+            KIND_SIGNED_PROPOSAL => Self::SignedProposal { aggregate: read_aggregate(&mut body)?, body },
+            KIND_SIGNED_BUNDLE => Self::SignedBundle { aggregate: read_aggregate(&mut body)?, body },
+            KIND_PUBLICATION => {
+                let (tag, body) = body.split_first_chunk().ok_or(AdminError::Malformed)?;
+                Self::Publication { tag: u64::from_be_bytes(*tag), body }
+            }
+            KIND_APPROVAL => Self::Approval(decode_body(body)?),
+            KIND_WITHDRAWAL => {
+                Self::Withdrawal { tag: u64::from_be_bytes(body.try_into().map_err(|_| AdminError::Malformed)?) }
+            }
             _ => return Err(AdminError::Malformed),
         })
     }
@@ -46,15 +74,26 @@ impl<'a> AdminMessage<'a> {
     }
 
     fn encode(&self) -> Vec<u8> {
-        let encode_signed = |tag, aggregate, body| {
-            let mut bytes = vec![tag];
+        let encode_signed = |kind, aggregate, body| {
+            let mut bytes = vec![kind];
             write_aggregate(aggregate, &mut bytes);
             bytes.extend_from_slice(body);
             bytes
         };
         match self {
-            Self::SignedProposal { aggregate, body } => encode_signed(TAG_SIGNED_PROPOSAL, aggregate, body),
-            Self::SignedBundle { aggregate, body } => encode_signed(TAG_SIGNED_BUNDLE, aggregate, body),
+            Self::SignedProposal { aggregate, body } => encode_signed(KIND_SIGNED_PROPOSAL, aggregate, body),
+            Self::SignedBundle { aggregate, body } => encode_signed(KIND_SIGNED_BUNDLE, aggregate, body),
+            Self::Publication { tag, body } => [&[KIND_PUBLICATION], &tag.to_be_bytes()[..], body].concat(),
+            Self::Approval(approval) => [vec![KIND_APPROVAL], encode_value(approval)].concat(),
+            Self::Withdrawal { tag } => [&[KIND_WITHDRAWAL], &tag.to_be_bytes()[..]].concat(),
         }
+    }
+}
+
+/// Decodes the postcard form `body`, which must have no further bytes.
+pub(super) fn decode_body<T: serde::de::DeserializeOwned>(body: &[u8]) -> Result<T, AdminError> {
+    match postcard::take_from_bytes(body) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(AdminError::Malformed),
     }
 }

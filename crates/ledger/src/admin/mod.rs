@@ -1,7 +1,7 @@
 //! Administrative operations, which m of n officers sign.
 //!
 //! Someone writes a [`Bundle`] of operations, enough officers sign it, and any depot submits it as a sequence of
-//! `admin` entries. Before rule version 4, officers sign a single [`Proposal`].
+//! `admin` entries. Or a depot publishes it, and each officer approves the [`Publication`] at any depot. Before rule version 4, officers sign a single [`Proposal`].
 
 mod bundle;
 mod description;
@@ -11,6 +11,7 @@ mod log;
 mod message;
 mod operation;
 mod proposal;
+mod publication;
 mod update;
 
 use serde::{Deserialize, Serialize};
@@ -23,9 +24,14 @@ pub use self::{
     message::MAX_OPERATION_BYTES,
     operation::{DepotLimits, DepotWeight, Operation, Registration},
     proposal::{Proposal, SignedProposal},
+    publication::{Fingerprint, MAX_PUBLICATIONS_PER_DEPOT, PUBLICATION_LIFETIME_DAYS, Publication},
     update::{CurrentSettings, ItemUpdate, UPDATE_RULE_VERSION, Update},
 };
-pub(crate) use self::{keys::check_no_negation, message::AdminMessage};
+pub(crate) use self::{
+    keys::{check_no_negation, validate_officer_names},
+    message::AdminMessage,
+    publication::{Approval, get_body_tag},
+};
 use crate::{CatalogError, CommitteeError};
 
 /// Why an operation is not applied. New variants are appended, because stored outcomes refer to them by position.
@@ -57,6 +63,10 @@ pub enum AdminError {
     NewerRulesRequired,
     #[error("the proposal shows other units or names than the ledger's catalog has; propose it again")]
     OtherLabels,
+    #[error("the fragments of two messages were mixed; submit all fragments again from index 0")]
+    MixedFragments,
+    #[error("no such proposal is pending; it was decided or withdrawn, or has expired")]
+    NotPending,
 }
 
 impl From<CatalogError> for AdminError {

@@ -229,6 +229,16 @@ pub enum Operation {
         /// The depots in order, or none for an open election.
         depots: Vec<NodeIndex>,
     },
+    /// An [`Operation::SetOfficers`] with names. It needs rule version 4.
+    #[strum(serialize = "set_officers")]
+    SetNamedOfficers {
+        /// The number of signatures that an operation needs.
+        threshold: usize,
+        /// The new officers.
+        keys: Vec<ProvenKey>,
+        /// Their names, in the same order.
+        names: Vec<String>,
+    },
 }
 
 impl Operation {
@@ -257,7 +267,7 @@ impl Operation {
     pub fn get_rule_version(&self) -> u32 {
         match self {
             Self::Update(update) => update.get_rule_version(),
-            Self::MoveStatedStock { .. } | Self::SetCoordinators { .. } => 4,
+            Self::MoveStatedStock { .. } | Self::SetCoordinators { .. } | Self::SetNamedOfficers { .. } => 4,
             _ if self.is_released() => FIRST_RULE_VERSION,
             _ => 2,
         }
@@ -285,6 +295,7 @@ impl Operation {
             | Self::SetLateIssues(_)
             | Self::SetDepotLimits(_)
             | Self::SetCoordinators { .. }
+            | Self::SetNamedOfficers { .. }
             | Self::Update(_) => false,
             _ => true,
         }
@@ -299,7 +310,7 @@ impl Operation {
                 update,
                 Update::SetDate { .. } | Update::SetDateApplyingScheduled { .. } | Update::SetUtcOffset { .. }
             ),
-            Self::SetOfficers { .. } | Self::SetDate(_) => false,
+            Self::SetOfficers { .. } | Self::SetNamedOfficers { .. } | Self::SetDate(_) => false,
             _ => self.rotation().is_none(),
         }
     }

@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Aggregate, Digest, PublicKey, Signature};
 
-use super::{AdminError, Officers, Operation, message::AdminMessage};
+use super::{
+    AdminError, Officers, Operation,
+    message::{AdminMessage, decode_body},
+};
 use crate::{Catalog, Date, EntryRequest, state::encode_value};
 
 /// An `effective_height` from this value on, which no ledger reaches, is this value plus the days since 1970.
@@ -82,10 +85,7 @@ impl Proposal {
 
     /// Decodes the postcard form `body`.
     pub(crate) fn from_body(body: &[u8]) -> Result<Self, AdminError> {
-        match postcard::take_from_bytes(body) {
-            Ok((proposal, [])) => Ok(proposal),
-            _ => Err(AdminError::Malformed),
-        }
+        decode_body(body)
     }
 }
 

@@ -4,6 +4,7 @@ mod date_reports;
 mod dates;
 mod depots;
 mod households;
+mod proposals;
 mod waybills;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ pub use self::{
     date_reports::DateStatus,
     depots::{DepotStatus, DepotView, FlagView},
     households::{AllowanceView, CardStatus, HouseholdView},
+    proposals::{DecidedProposal, PendingProposal},
     waybills::{WaybillLineView, WaybillView},
 };
 use crate::{
@@ -104,6 +106,9 @@ pub struct AdminView {
     /// The signers of operations.
     #[schema(value_type = Object)]
     pub officers: Officers,
+    /// The officers' names, in the order of their keys.
+    #[serde(default)]
+    pub officer_names: Vec<String>,
     /// The nonce that the next proposal must have.
     pub next_nonce: u64,
     /// Whether issues to unregistered cards are rejected.
@@ -240,6 +245,7 @@ impl Ledger {
         let suspended_depots = self.state.scan(0..=NodeIndex::MAX);
         AdminView {
             officers: self.state.get(()).unwrap_or_default(),
+            officer_names: self.list_officer_names(),
             next_nonce,
             is_register_required: self.state.globals.is_register_required,
             registered_count: self.state.globals.registered_count,

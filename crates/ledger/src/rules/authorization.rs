@@ -4,9 +4,9 @@ use slotledger_crypto::Aggregate;
 
 use super::Executor;
 use crate::{
-    AdminError, Bundle, Date, Fragment, Officers, OperationResult, Proposal,
+    AdminError, Bundle, Date, Fragment, MAX_FRAGMENT_BYTES, OperationResult, Proposal,
     admin::AdminMessage,
-    state::{FragmentRecord, ScheduledProposal},
+    state::{Decision, FragmentRecord, ScheduledProposal},
 };
 
 pub(super) const MAX_SCHEDULED_OPERATIONS: usize = 64;
@@ -22,6 +22,7 @@ impl Executor<'_> {
         }
         let stored_count = expected_fragment.map_or(0, |(expected_index, _)| expected_index);
         if index < last_index {
+            self.check_depot_bytes((usize::from(index) + 1) * MAX_FRAGMENT_BYTES)?;
             if index == 0 {
                 self.delete_fragments(stored_count);
             }
@@ -36,8 +37,11 @@ impl Executor<'_> {
         let stored_fragments = self.transaction.scan::<FragmentRecord>((self.depot, 0)..=(self.depot, u8::MAX));
         let bytes: Vec<u8> = stored_fragments.take(index.into()).flat_map(|(_, record)| record.0).chain(data).collect();
         self.execute_message(&bytes)?;
-        self.delete_fragments(stored_count);
-        self.depot_record.expected_fragment = None;
+        // From rule version 4, an approval may pass between the fragments of another message.
+        if last_index > 0 || self.has_frozen_rules() {
+            self.delete_fragments(stored_count);
+            self.depot_record.expected_fragment = None;
+        }
         self.has_failed_authorization = false;
         Ok(())
     }
@@ -101,13 +105,16 @@ impl Executor<'_> {
                 self.verify_officers(&Bundle::create_message(&self.chain_id, body), &aggregate)?;
                 let bundle = Bundle::from_body(body)?;
                 self.check_nonce(bundle.nonce)?;
-                self.execute_bundle(&bundle)
+                self.execute_bundle(&bundle, blake3::hash(body).into(), None)
             }
+            AdminMessage::Publication { tag, body } => self.publish_body(tag, body),
+            AdminMessage::Approval(approval) => self.approve_publication(&approval),
+            AdminMessage::Withdrawal { tag } => self.withdraw_publication(tag),
         }
     }
 
     fn verify_officers(&self, message: &[u8], aggregate: &Aggregate) -> Result<(), AdminError> {
-        self.transaction.get::<Officers>(()).unwrap_or_default().verify_aggregate(self.scheme, message, aggregate)
+        self.get_officers().verify_aggregate(self.scheme, message, aggregate)
     }
 
     fn check_nonce(&self, actual: u64) -> Result<(), AdminError> {
@@ -124,20 +131,22 @@ impl Executor<'_> {
         if self.has_released_rules() && !proposal.operation.is_released() {
             return Err(AdminError::NewerRulesRequired);
         }
+        let (decision, subjects) =
+            (Decision { nonce_count: 1, ..Decision::default() }, self.list_subjects(&proposal.operation));
         if let Err(error) = self.apply_or_schedule(&proposal) {
             self.rejected_operation =
-                self.has_version_3_rules().then(|| self.create_result(&proposal, Some(error.clone())));
+                self.has_version_3_rules().then(|| (self.create_result(&proposal, Some(error.clone())), decision));
             return Err(error);
         }
-        self.globals.next_nonce += 1;
+        self.record_decision(&Decision { subjects, ..decision });
         Ok(())
     }
 
     /// A rejected operation uses its nonce too. Its signatures are in the block, so any depot could submit it again.
     pub(super) fn consume_rejected_nonce(&mut self) {
-        if let Some(result) = self.rejected_operation.take() {
+        if let Some((result, decision)) = self.rejected_operation.take() {
             self.transaction.put(result.nonce % RETAINED_RESULT_COUNT, &result);
-            self.globals.next_nonce += 1;
+            self.record_decision(&decision);
         }
     }
 

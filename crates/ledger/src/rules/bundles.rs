@@ -1,16 +1,29 @@
 //! The execution of an authorized [`Bundle`].
 
+use slotledger_crypto::Digest;
+
 use super::Executor;
-use crate::{AdminError, Bundle, Entry, Proposal, state::BundleRecord};
+use crate::{
+    AdminError, Bundle, Entry, Fingerprint, Proposal,
+    state::{BundleRecord, Decision},
+};
 
 impl Executor<'_> {
     /// Applies or schedules the operations of `bundle` with the next nonces. Fails, and uses one nonce, if officers read
     /// other labels than the catalog's or the first operation is rejected.
-    pub(super) fn execute_bundle(&mut self, bundle: &Bundle) -> Result<(), AdminError> {
+    pub(super) fn execute_bundle(
+        &mut self,
+        bundle: &Bundle,
+        body_hash: Digest,
+        publication_id: Option<Fingerprint>,
+    ) -> Result<(), AdminError> {
         let (first_nonce, committee) = (self.globals.next_nonce, self.committee.clone());
         let proposals = bundle.to_proposals(first_nonce);
+        let mut decision =
+            Decision { nonce_count: 1, body_hash: Some(body_hash), publication_id, subjects: Vec::new() };
+        let subjects = bundle.operations.iter().flat_map(|operation| self.list_subjects(operation)).collect();
         if let Err(error) = bundle.verify_labels(&self.catalog).and_then(|_| self.apply_or_schedule(&proposals[0])) {
-            self.rejected_operation = Some(self.create_result(&proposals[0], Some(error.clone())));
+            self.rejected_operation = Some((self.create_result(&proposals[0], Some(error.clone())), decision));
             return Err(error);
         }
         // The savepoint of the entry is given up here, so nothing may fail afterwards.
@@ -21,7 +34,8 @@ impl Executor<'_> {
                 dropped_nonces.push(proposal.nonce);
             }
         }
-        self.globals.next_nonce += proposals.len() as u64;
+        (decision.nonce_count, decision.subjects) = (proposals.len() as u64, subjects);
+        self.record_decision(&decision);
         self.transaction.put((self.height, self.entry_index as u32), &BundleRecord { first_nonce, dropped_nonces });
         if proposals.len() > 1 {
             for (depot, public_key) in (0..).zip(committee.public_keys()) {

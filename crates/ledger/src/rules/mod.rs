@@ -10,6 +10,7 @@ mod compaction;
 mod counts;
 mod date_corrections;
 mod dated_operations;
+mod decisions;
 mod expected_lots;
 mod expiry;
 mod flags;
@@ -24,6 +25,7 @@ mod membership;
 mod operations;
 mod preview;
 mod proposal_prediction;
+mod publications;
 mod quotas;
 mod reclassification;
 mod register;
@@ -54,8 +56,8 @@ use crate::{
     Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
     OperationResult, Outcome, Proposal, Rejection,
     state::{
-        CalendarRecord, Coordinators, DepotRecord, Globals, LinkKeyRecord, Parcel, RuleVersion, Settings, State, Stock,
-        Transaction, Trie,
+        CalendarRecord, Coordinators, Decision, DepotRecord, Globals, LinkKeyRecord, OfficerNames, Parcel, RuleVersion,
+        Settings, State, Stock, Transaction, Trie,
     },
 };
 
@@ -106,7 +108,7 @@ pub(crate) struct Executor<'a> {
     /// Whether an entry of the block has announced a rule version.
     has_announcement: bool,
     /// The result of the executing entry's operation, if that was authorized and rejected. It survives the rollback.
-    rejected_operation: Option<OperationResult>,
+    rejected_operation: Option<(OperationResult, Decision)>,
     /// The depots whose node a bundle of this block has evicted, and whose later entries it thus could not undo.
     evicted_depots: NodeSet,
     /// In a [`RegisterHistory`], the operations that the executing entry is known to have authorized.
@@ -132,6 +134,9 @@ pub(crate) fn create_genesis_state(genesis: &Genesis) -> State {
     transaction.put((), genesis.catalog());
     transaction.put((), genesis.committee());
     transaction.put((), &parameters.officers);
+    if !parameters.officer_names.is_empty() {
+        transaction.put((), &OfficerNames(parameters.officer_names.clone()));
+    }
     if !parameters.coordinators.is_empty() {
         transaction.put((), &Coordinators(parameters.coordinators.clone()));
     }
@@ -245,6 +250,7 @@ impl<'a> Executor<'a> {
             self.apply_dated_operations();
         }
         self.count_committee_change();
+        self.delete_outdated_publications();
         if self.has_announcement || is_committee_changed {
             self.activate_announced_rules();
         }

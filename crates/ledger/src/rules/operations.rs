@@ -7,10 +7,10 @@ use slotledger_crypto::NodeIndex;
 use super::{Executor, loads::MoveStatement};
 use crate::{
     AdminError, Catalog, CurrentSettings, Depot, Item, ItemIndex, LateIssuePolicy, LotCode, Officers, Operation,
-    Update,
-    admin::check_no_negation,
+    ProvenKey, Update,
+    admin::{check_no_negation, validate_officer_names},
     request::matches_unit,
-    state::{Coordinators, DisabledLateIssues, RecalledLots, Stock},
+    state::{Coordinators, DisabledLateIssues, OfficerNames, RecalledLots, Stock},
 };
 
 const MAX_RECALLED_LOTS: usize = 256;
@@ -78,18 +78,8 @@ impl Executor<'_> {
                 self.update_recalled_lots(item, lot, |lots| lots.0.insert(lot.clone()))?
             }
             Operation::ReleaseLot { item, lot } => self.update_recalled_lots(item, lot, |lots| lots.0.remove(lot))?,
-            Operation::SetOfficers { threshold, keys } => {
-                let public_keys = keys.iter().map(|key| key.verify()).collect::<Result<_, _>>()?;
-                let officers = Officers { threshold: *threshold, public_keys };
-                officers.validate()?;
-                if !self.has_released_rules() {
-                    check_no_negation(&officers.public_keys, "officer")?;
-                }
-                if officers.public_keys.is_empty() {
-                    return Err(AdminError::Invalid("the last officer cannot be removed".to_owned()));
-                }
-                self.transaction.put((), &officers);
-            }
+            Operation::SetOfficers { threshold, keys } => self.set_officers(*threshold, keys, &[])?,
+            Operation::SetNamedOfficers { threshold, keys, names } => self.set_officers(*threshold, keys, names)?,
             Operation::CancelScheduled { nonce, effective_height } => {
                 self.cancel_operation(*nonce, *effective_height)?
             }
@@ -139,6 +129,35 @@ impl Executor<'_> {
     fn is_item_fixed(&self, item: ItemIndex) -> bool {
         let mut depots = 0..self.committee.node_count() as NodeIndex;
         self.has_released_rules() || depots.any(|depot| self.transaction.get_size::<Stock>((depot, item)) > 0)
+    }
+
+    /// An officer for whom `names` has none keeps the name that their key has had. Pending proposals are dropped,
+    /// because their approvals are those of the former officers.
+    fn set_officers(&mut self, threshold: usize, keys: &[ProvenKey], names: &[String]) -> Result<(), AdminError> {
+        let public_keys = keys.iter().map(|key| key.verify()).collect::<Result<_, _>>()?;
+        let officers = Officers { threshold, public_keys };
+        officers.validate()?;
+        if !self.has_released_rules() {
+            check_no_negation(&officers.public_keys, "officer")?;
+        }
+        if officers.public_keys.is_empty() {
+            return Err(AdminError::Invalid("the last officer cannot be removed".to_owned()));
+        }
+        if self.has_version_4_rules() {
+            let (old_officers, OfficerNames(old_names)) =
+                (self.get_officers(), self.transaction.get(()).unwrap_or_default());
+            let mut names = names.to_vec();
+            names.resize(names.len().max(keys.len()), String::new());
+            for (name, public_key) in names.iter_mut().zip(&officers.public_keys).filter(|(name, _)| name.is_empty()) {
+                let old_name = old_officers.find_index(public_key).ok().and_then(|it| old_names.get(usize::from(it)));
+                *name = old_name.cloned().unwrap_or_default();
+            }
+            validate_officer_names(&names, &officers)?;
+            self.transaction.put((), &OfficerNames(names));
+            self.delete_publications(|_| true);
+        }
+        self.transaction.put((), &officers);
+        Ok(())
     }
 
     fn set_depot_name(&mut self, depot: NodeIndex, name: &str) -> Result<(), AdminError> {

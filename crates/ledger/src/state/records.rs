@@ -7,10 +7,10 @@ use slotledger_crypto::NodeIndex;
 
 use super::{
     BundleRecord, CancelledArrivals, CardRecord, ClearedUsages, Coordinators, CorrectedReport, CountEffects,
-    CountHistory, CountRulesStart, DateHistory, DateJumps, DateRecord, EmptiedLots, ExternalChanges, FormerActivity,
-    ItemHistory, LastCounts, LastRestart, LotHistory, LotHistoryStart, PrecedingCount, Reassignment, RecallDates,
-    Record, RefundedRanges, ReplacementChange, ReplacementOrigin, SettingValue, SystemEntries, UndoRecord,
-    UpgradeRecord, WaybillFacts,
+    CountHistory, CountRulesStart, DateHistory, DateJumps, DateRecord, Decision, EmptiedLots, ExternalChanges,
+    FormerActivity, ItemHistory, LastCounts, LastRestart, LotHistory, LotHistoryStart, OfficerNames, PrecedingCount,
+    PublicationRecord, PublishedBody, Reassignment, RecallDates, Record, RefundedRanges, ReplacementChange,
+    ReplacementOrigin, SettingValue, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -102,6 +102,10 @@ define_tables! {
     SystemEntries: NodeIndex,
     Coordinators: (),
     BundleRecord: (u64, u32),
+    OfficerNames: (),
+    PublicationRecord: (NodeIndex, u64),
+    PublishedBody: (NodeIndex, u64),
+    Decision: u64,
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.

@@ -5,7 +5,7 @@ use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
     AllowanceView, Batch, Block, Bundle, Catalog, Committee, Date, DepotWeight, EncodedEntry, Entry, EntryRequest,
     Execution, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, Outcome, Proposal, ProvenKey,
-    RULE_VERSION, Rejection, SignedProposal,
+    Publication, RULE_VERSION, Rejection, SignedProposal,
 };
 
 use crate::workload::{create_block, create_key};
@@ -205,6 +205,17 @@ impl Fixture {
     pub fn submit_message(&mut self, depot: NodeIndex, requests: &[EntryRequest]) -> Result<(), String> {
         let execution = self.commit_requests(depot, requests);
         execution.outcomes.last().unwrap().rejection().map_or(Ok(()), |rejection| Err(rejection.to_string()))
+    }
+
+    /// Publishes `bundle` at `depot`.
+    pub fn publish_bundle(&mut self, depot: NodeIndex, bundle: &Bundle) -> Result<Publication, String> {
+        self.submit_message(depot, &bundle.to_publication_requests().unwrap())?;
+        Ok(self.ledger.list_pending_proposals(depot, "").pop().unwrap().publication)
+    }
+
+    pub fn sign_approval(&self, publication: &Publication, officer: u16) -> Vec<EntryRequest> {
+        let signature = self.sign_message(&publication.get_message(&self.ledger.chain_id()), &[officer]).signature;
+        publication.to_approval_requests(officer, signature)
     }
 
     pub fn submit_operation(&mut self, operation: Operation) -> Result<(), String> {

@@ -1,6 +1,7 @@
 //! Tests of the ledger through its public API.
 
 mod administration;
+mod approvals;
 mod blocks;
 mod bounds;
 mod bundles;

@@ -22,6 +22,7 @@ import {
 import { describeLine } from "../entry-text.js";
 import { formatCount, formatDate, formatDecimal, formatQuantity, getDepotName, getItemName } from "../format.js";
 import { createLedgerPage } from "../ledger-page.js";
+import { createProposalPanel } from "../proposals.js";
 
 /** @import { Column } from "../dom.js" */
 /** @import { Catalog, Context, Cover, Overview } from "../types.js" */
@@ -207,6 +208,7 @@ export function createValleyPage(context) {
   const lotPanel = createPanel("Expiring lots", lotTable.element);
   lotPanel.classList.add("three-columns");
   const waybillPanel = createPanel("Old waybills", waybillTable.element);
+  const proposalPanel = createProposalPanel();
   const tiles = createElement("section", { className: "tiles", ariaLabel: "Summary" });
 
   /** @param {Context["api"]["read"]} read */
@@ -228,8 +230,9 @@ export function createValleyPage(context) {
     downTable.update(overview.depots_down);
     lotTable.update(overview.expiring_lots);
     waybillTable.update(overview.old_waybills);
+    await proposalPanel.load(read);
   }
 
-  const children = [tiles, ...stock.panels, downPanel, lotPanel, waybillPanel];
+  const children = [tiles, ...stock.panels, downPanel, lotPanel, waybillPanel, proposalPanel.element];
   return createLedgerPage(context, children, loadOverview, REFRESH_INTERVAL_MS).element;
 }

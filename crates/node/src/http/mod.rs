@@ -75,6 +75,7 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(ledger::get_recalled_lots))
         .routes(routes!(ledger::get_committee))
         .routes(routes!(ledger::get_administration))
+        .routes(routes!(proposals::list_proposals))
         .routes(routes!(proposals::predict_proposal))
         .routes(routes!(overview::get_overview))
         .routes(routes!(blocks::get_block))

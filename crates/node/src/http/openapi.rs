@@ -18,7 +18,7 @@ const COMMON_ERRORS: [(&str, &str); 4] = [
 ];
 const BODY_ERRORS: [(&str, &str); 3] = [
     ("408", "The body did not arrive within 10 s"),
-    ("413", "The body exceeds 16 KiB, or for a series 4 MiB or 20,000 entries"),
+    ("413", "The body exceeds 16 KiB, for a proposal 92 KiB, or for a series 4 MiB or 20,000 entries"),
     ("422", "The body is not valid, or the node needs the answer to a `question`"),
 ];
 

@@ -1,25 +1,69 @@
-//! The prediction of an administrative operation.
+//! The pending proposals, and the prediction of an administrative operation.
 
 use axum::body::Body;
 use axum::extract::State;
-use slotledger_http_api::{AtHeight, ProposalPrediction};
+use slotledger_crypto::NodeIndex;
+use slotledger_http_api::{AtHeight, PendingProposals, ProposalPrediction};
 use slotledger_ledger::{MAX_OPERATION_BYTES, Proposal};
 use tokio::sync::Mutex;
 
-use super::extract::{JsonObject, SharedState, read_body};
+use super::extract::{JsonObject, QueryParameters, SharedState, read_body};
 use super::problem::Problem;
 use super::reading::{ReadParameters, ReadReply, ReadSnapshot};
 
 /// Keys and sealed link keys take twice their size in hexadecimal.
 const MAX_BODY_BYTES: usize = 3 * MAX_OPERATION_BYTES;
 
-/// An operation may visit every household, so only one prediction runs at a time, outside the HTTP thread.
-static PREDICTION_LOCK: Mutex<()> = Mutex::const_new(());
+/// A page ends with the publisher whose proposals fill it.
+const PAGE_BYTES: usize = 32 * 1024;
+
+/// An operation may visit every household or hold hundreds of keys, so one request runs at a time, outside the HTTP thread.
+static OPERATION_LOCK: Mutex<()> = Mutex::const_new(());
 
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Proposals {
     proposals: Vec<Proposal>,
+}
+
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ProposalFilter {
+    /// Omits the proposals of depots with a lower index.
+    #[param(value_type = Option<u16>)]
+    from_publisher: Option<NodeIndex>,
+    /// Restricts the reply to the proposals whose `id` starts with this.
+    id: Option<String>,
+}
+
+/// List the proposals that wait for officers' approvals
+///
+/// Proposals, approvals and withdrawals are submitted as entries of kind `admin`.
+#[utoipa::path(get, path = "/v1/admin/proposals", params(ProposalFilter, ReadParameters), responses(
+    (status = 200, description = "One page of proposals", body = AtHeight<PendingProposals>),
+))]
+pub(super) async fn list_proposals(
+    QueryParameters(filter): QueryParameters<ProposalFilter>,
+    snapshot: ReadSnapshot,
+) -> Result<ReadReply<PendingProposals>, Problem> {
+    let (ledger, guard) = (snapshot.ledger.clone(), OPERATION_LOCK.lock().await);
+    let read_page = move || {
+        let (_guard, id, first_publisher) = (guard, filter.id.unwrap_or_default(), filter.from_publisher.unwrap_or(0));
+        let mut publishers = first_publisher..ledger.committee().node_count() as NodeIndex;
+        let (mut proposals, mut byte_count) = (Vec::new(), 0);
+        while byte_count < PAGE_BYTES
+            && let Some(publisher) = publishers.next()
+        {
+            for proposal in ledger.list_pending_proposals(publisher, &id) {
+                byte_count += proposal.body.len() + proposal.descriptions.iter().map(String::len).sum::<usize>();
+                proposals.push(proposal);
+            }
+        }
+        let decided = if first_publisher == 0 { ledger.list_decided_proposals(&id) } else { Vec::new() };
+        let threshold = ledger.get_admin_view().officers.threshold;
+        PendingProposals { threshold, proposals, next_publisher: publishers.next(), decided }
+    };
+    Ok(snapshot.create_reply(tokio::task::spawn_blocking(read_page).await.map_err(Problem::unavailable)?))
 }
 
 /// Predict the result of an unsigned proposal
@@ -35,7 +79,7 @@ pub(super) async fn predict_proposal(
 ) -> Result<ReadReply<ProposalPrediction>, Problem> {
     let (ledger, depot) = (snapshot.ledger.clone(), shared.config.index);
     let bytes = read_body(body, MAX_BODY_BYTES).await?;
-    let guard = PREDICTION_LOCK.lock().await;
+    let guard = OPERATION_LOCK.lock().await;
     let predict_result = move || {
         let _guard = guard;
         let body = JsonObject::from_slice(&bytes)?;

@@ -16,7 +16,7 @@ use super::storage::create_depot_with_history;
 use crate::decode_history;
 
 const LARGE_REPLY_PATH: &str = "/v1/blocks/1?allow_stale=true";
-const READ_PATHS: [&str; 16] = [
+const READ_PATHS: [&str; 17] = [
     "/v1/overview",
     "/v1/waybills",
     "/v1/flags",
@@ -29,6 +29,7 @@ const READ_PATHS: [&str; 16] = [
     "/v1/committee",
     "/v1/committee/changes",
     "/v1/admin",
+    "/v1/admin/proposals",
     "/v1/entries",
     "/v1/blocks/3",
     "/v1/history",
@@ -44,7 +45,7 @@ fn reads_before_recovery_are_refused_unless_marked_stale() {
         reply.assert_problem(503, "has not caught up since it started. The radio does not answer.");
         assert_eq!(reply.headers["retry-after"], "1");
     }
-    for path in &READ_PATHS[..14] {
+    for path in &READ_PATHS[..15] {
         let reply = node.send_get(&format!("{path}?allow_stale=true&min_height=3"));
         assert_eq!((&reply.json["height"], &reply.json["stale"]), (&json!(3), &json!(true)), "{path}");
         assert_eq!(reply.headers["slotledger-height"], "3");

@@ -56,7 +56,8 @@ impl History {
             entry.target_time = get_target_key(entry).and_then(|key| target_times.get(&key).copied());
             let Entry::Admin(fragment) = &entry.entry else { continue };
             entry.authorization = log.add_fragment(&scanner.ledger, entry.time, entry.depot, fragment);
-            proposals.extend(entry.authorization.clone().map(|authorization| (entry.time, authorization.proposals)));
+            let authorization = entry.authorization.clone().filter(|it| !it.proposals.is_empty());
+            proposals.extend(authorization.map(|authorization| (entry.time, authorization.proposals)));
         }
         let first_heights = segments.iter().map(|segment| segment.first_height);
         let dates = first_heights.zip(list_corrected_dates(scanner.archive)?).collect();

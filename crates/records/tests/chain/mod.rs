@@ -150,6 +150,24 @@ impl<W: Write> Chain<W> {
         self.append_entries(entries, true);
     }
 
+    /// Appends a block in which `depot` publishes `operations`, and returns the entries of their approval.
+    pub fn publish_operations(
+        &mut self,
+        depot: NodeIndex,
+        operations: Vec<Operation>,
+    ) -> Vec<(NodeIndex, EncodedEntry)> {
+        let ledger = self.ledger().clone();
+        let resolve_requests = |requests: Vec<EntryRequest>| {
+            Vec::from_iter(requests.iter().map(|request| (depot, request.resolve(ledger.catalog()).unwrap())))
+        };
+        let bundle =
+            slotledger_ledger::Bundle::new(ledger.get_admin_view().next_nonce, 0, operations, ledger.catalog());
+        self.append_entries(resolve_requests(bundle.to_publication_requests().unwrap()), true);
+        let publication = self.ledger().list_pending_proposals(depot, "").pop().unwrap().publication;
+        let signature = Scheme::bls().sign(&create_key(OFFICER_SEED), &publication.get_message(&ledger.chain_id()));
+        resolve_requests(publication.to_approval_requests(0, signature))
+    }
+
     /// Replaces `depot`'s key in the ledger, but not in `secret_keys`.
     pub fn append_key_replacement(&mut self, depot: NodeIndex, secret_key: &SecretKey) {
         let rotation = create_rotation(&self.ledger().committee().replace_key(depot, secret_key.public_key()).unwrap());

@@ -1,42 +1,35 @@
 //! Builds an operation from its arguments and the node's state.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde_json::{Map, Value, json};
-use slotledger_ceremony::files::{Access, create_file, format_json, read_json};
-use slotledger_ceremony::{SealedLinkKey, compute_fingerprint};
+use slotledger_ceremony::files::read_json;
 use slotledger_client::Client;
-use slotledger_crypto::{Digest, LinkKey, NodeIndex, SecretKey};
+use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
-    AdminError, AdminView, Card, CardStatus, Catalog, Committee, CurrentSettings, DepotWeight, FIRST_RULE_VERSION,
-    HouseholdView, LinkKeyRotation, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
+    AdminError, AdminView, BUNDLE_RULE_VERSION, Card, CardStatus, Catalog, CurrentSettings, DepotWeight,
+    FIRST_RULE_VERSION, HouseholdView, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
 };
 
 use super::change::Change;
-use crate::commands::admin::preconditions::fetch_committee;
-use crate::output::print_diagnostic;
+use super::draft::Draft;
+use crate::commands::genesis::read_officer_keys;
 
-/// Resolves the names and quantities in `change`. Sets `link_keys` if the change asks for that file.
+/// Resolves the names and quantities in `change`, which follows the operations of `draft`.
 pub fn build_operation(
     change: Change,
     client: &Client,
     is_scheduled: bool,
-    link_keys: &mut Option<LinkKeyFile>,
+    draft: &mut Draft,
 ) -> anyhow::Result<Operation> {
     let catalog = client.get_catalog()?;
     let find_item = |code: &str| {
         let item = catalog.find_item(code).and_then(|index| catalog.get_item(index));
         item.with_context(|| format!("item {code:?} is not in the catalog"))
     };
-    let committee = fetch_committee(client)?;
-    let mut rotate_link_key = |committee: Committee, path: Option<&Path>| {
-        let link_key = LinkKey(rand::random());
-        let rotation = LinkKeyRotation::seal(&link_key, &SecretKey::from_seed(&rand::random()), &committee);
-        *link_keys =
-            path.map(|path| LinkKeyFile { path: path.into(), link_key, committee, rotation: rotation.clone() });
-        rotation
-    };
+    let (committee, suspended_depots) = (draft.committee.clone(), draft.suspended_depots.clone());
+    let mut rotate_link_key = |committee, path: Option<&Path>| draft.rotate_link_key(committee, path);
     let view = client.get_admin_view()?.content;
     let find_depot = |text: &str| {
         let depot = catalog.find_depot(text).filter(|&depot| usize::from(depot) < committee.node_count());
@@ -44,7 +37,7 @@ pub fn build_operation(
     };
     let find_depots = |texts: &[String]| texts.iter().map(|text| find_depot(text)).collect::<Result<Vec<_>, _>>();
     let find_suspension = |depot: NodeIndex| -> anyhow::Result<DepotWeight> {
-        let suspension = view.suspended_depots.iter().find(|suspension| suspension.depot == depot);
+        let suspension = suspended_depots.iter().find(|suspension| suspension.depot == depot);
         suspension.copied().with_context(|| format!("{} is not suspended", catalog.get_depot_name(depot)))
     };
     let find_unremoved_depot = |text: &str| {
@@ -152,8 +145,11 @@ pub fn build_operation(
         }
         Change::SetUtcOffset { utc_offset } => Operation::Update(Update::SetUtcOffset { utc_offset }),
         Change::SetOfficers { threshold, public_key_files } => {
-            let keys = public_key_files.iter().map(|path| read_json(path)).collect::<Result<_, _>>()?;
-            Operation::SetOfficers { threshold, keys }
+            let (keys, names) = read_officer_keys(&public_key_files)?;
+            match names.is_empty() || view.rule_version < BUNDLE_RULE_VERSION {
+                true => Operation::SetOfficers { threshold, keys },
+                false => Operation::SetNamedOfficers { threshold, keys, names },
+            }
         }
         Change::Cancel { nonce } => {
             let view = client.get_admin_view()?.content;
@@ -286,22 +282,4 @@ fn read_item_change(path: &Path, catalog: &Catalog) -> anyhow::Result<Operation>
         serde_json::from_value(fields.into()).map(Operation::SetItem)
     };
     operation.with_context(|| format!("{} is not an item", path.display()))
-}
-
-/// The file from which `genesis join` takes a new link key. It is written only with a valid proposal.
-pub struct LinkKeyFile {
-    path: PathBuf,
-    link_key: LinkKey,
-    committee: Committee,
-    rotation: LinkKeyRotation,
-}
-
-impl LinkKeyFile {
-    /// Writes the sealed key, and prints its fingerprint. The key itself is never written.
-    pub fn write(self, chain_id: &Digest) -> anyhow::Result<()> {
-        let fingerprint = compute_fingerprint(chain_id, &self.committee, &self.link_key);
-        create_file(&self.path, &format_json(&SealedLinkKey::new(self.committee, self.rotation))?, Access::Public)?;
-        print_diagnostic(format!("`genesis join` must print the fingerprint {fingerprint}"));
-        Ok(())
-    }
 }

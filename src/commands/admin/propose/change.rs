@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use slotledger_ledger::{Card, Date, LotCode, RecipientKind, UtcOffset};
 
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Parser)]
+#[command(name = "CHANGE", no_binary_name = true)]
 pub enum Change {
     /// Add an item, or change the fields that the file names
     SetItem {
@@ -110,8 +111,8 @@ pub enum Change {
     SetOfficers {
         /// The number of signatures that an operation needs
         threshold: usize,
-        /// The new officers' .pub files
-        #[arg(required = true)]
+        /// The new officers' .pub files, each named after its officer unless NAME= states the name
+        #[arg(value_name = "[NAME=]FILE", required = true)]
         public_key_files: Vec<PathBuf>,
     },
     /// Drop a scheduled operation
@@ -166,7 +167,15 @@ pub enum Change {
     },
 }
 
-#[derive(clap::Args)]
+impl Change {
+    /// Parses the words of `text`, which are quoted as in a shell.
+    pub fn parse_text(text: &str) -> Result<Self, String> {
+        let words = shlex::split(text).ok_or("a quotation is not closed")?;
+        <Self as clap::Parser>::try_parse_from(words).map_err(|error| error.to_string())
+    }
+}
+
+#[derive(Clone, clap::Args)]
 pub struct NewNodeArguments {
     /// The new node's .pub file
     pub public_key_file: PathBuf,

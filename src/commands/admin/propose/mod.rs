@@ -2,32 +2,32 @@
 
 mod build;
 mod change;
+mod draft;
 mod early_changes;
 mod warnings;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
-use hex::FromHex;
+use anyhow::ensure;
 use slotledger_client::Client;
-use slotledger_crypto::Digest;
 use slotledger_ledger::{AdminError, BUNDLE_RULE_VERSION, Date, FIRST_RULE_VERSION, Labels, Operation, Proposal};
 
 use self::{
     build::{build_operation, fetch_household},
     change::Change,
+    draft::Draft,
     early_changes::check_effective_date,
     warnings::collect_warnings,
 };
 use super::documents::ProposalFile;
-use super::preconditions::{check_prediction, check_quorum};
+use super::preconditions::{check_prediction, check_quorum, fetch_chain_id};
 use crate::connection::ConnectionArguments;
 use crate::output::print_diagnostic;
 
-/// Write a proposal file for the officers to sign
+/// Write a proposal file, to publish or for the officers to sign
 ///
-/// It holds the ledger's next nonce, so submit it before you propose another. A depot is given by its name or index.
+/// A depot is given by its name or index.
 #[derive(clap::Args)]
 #[command(mut_args(|argument| argument.global(true)))]
 pub struct Arguments {
@@ -40,6 +40,9 @@ pub struct Arguments {
     /// The first date that the change governs
     #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "effective_height")]
     effective_date: Option<Date>,
+    /// A further change that the same approvals cover, such as "undo-depots 3 --since 2027-03-01"
+    #[arg(long = "then", value_name = "CHANGE", value_parser = Change::parse_text)]
+    further_changes: Vec<Change>,
     /// Print the proposal as JSON
     #[arg(long)]
     json: bool,
@@ -50,18 +53,23 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { output_path, effective_height, effective_date, json, change, connection } = arguments;
+    let Arguments { output_path, effective_height, effective_date, further_changes, json, change, connection } =
+        arguments;
     ensure!(!output_path.exists(), "{} exists already", output_path.display());
     let client = connection.connect()?;
     let effective_height = effective_date.map(Proposal::encode_effective_date).or(effective_height);
-    let mut link_keys = None;
-    let operation =
-        build_operation(change, &client, effective_height.is_some_and(|height| height > 0), &mut link_keys)?;
-    if let Some(date) = effective_date {
-        check_effective_date(&operation, date, client.get_status()?.date, &client.get_catalog()?)?;
+    let (mut draft, mut operations) = (Draft::fetch(&client)?, Vec::new());
+    for change in [change].into_iter().chain(further_changes) {
+        let operation =
+            build_operation(change, &client, effective_height.is_some_and(|height| height > 0), &mut draft)?;
+        if let Some(date) = effective_date {
+            check_effective_date(&operation, date, client.get_status()?.date, &client.get_catalog()?)?;
+        }
+        draft.add_operation(&operation)?;
+        operations.push(operation);
     }
-    let file = create_proposal_file(&client, vec![operation], effective_height.unwrap_or(0))?;
-    link_keys.map_or(Ok(()), |link_keys| link_keys.write(&file.chain_id))?;
+    let file = create_proposal_file(&client, operations, effective_height.unwrap_or(0), true)?;
+    draft.write_link_keys(&file.chain_id)?;
     file.write_and_print(&output_path, json)
 }
 
@@ -73,7 +81,9 @@ pub fn write_proposals(
     output_path: &Path,
     is_json: bool,
 ) -> anyhow::Result<()> {
-    create_proposal_file(client, operations, effective_height)?.write_and_print(output_path, is_json)
+    // The parts of a large register do not fit in one bundle.
+    let fits_in_bundle = operations.len() == 1;
+    create_proposal_file(client, operations, effective_height, fits_in_bundle)?.write_and_print(output_path, is_json)
 }
 
 /// Fails if officers would sign one of `operations` in vain.
@@ -81,6 +91,7 @@ fn create_proposal_file(
     client: &Client,
     mut operations: Vec<Operation>,
     mut effective_height: u64,
+    fits_in_bundle: bool,
 ) -> anyhow::Result<ProposalFile> {
     let view = client.get_admin_view()?.content;
     ensure!(!view.officers.public_keys.is_empty(), "the ledger has no officers, so its settings cannot change");
@@ -100,8 +111,11 @@ fn create_proposal_file(
     let proposals =
         (view.next_nonce..).zip(operations).map(|(nonce, operation)| Proposal { nonce, effective_height, operation });
     let (proposals, mut warnings) = (Vec::from_iter(proposals), BTreeSet::new());
-    // The parts of a large register do not fit in one bundle.
-    let is_bundle = view.rule_version >= BUNDLE_RULE_VERSION && proposals.len() == 1;
+    let is_bundle = fits_in_bundle && view.rule_version >= BUNDLE_RULE_VERSION;
+    ensure!(
+        is_bundle || !fits_in_bundle || proposals.len() == 1,
+        "--then needs rule version {BUNDLE_RULE_VERSION}, which starts once a quorum of the depots has upgraded"
+    );
     for signed_together in proposals.chunks(if is_bundle { proposals.len() } else { 1 }) {
         check_prediction(client, signed_together)?;
         check_quorum(client, signed_together)?;
@@ -122,8 +136,4 @@ fn fill_home_depots(client: &Client, operation: &mut Operation) -> anyhow::Resul
         registration.home_depot = fetch_household(client, registration.card)?.home_depot;
     }
     Ok(())
-}
-
-fn fetch_chain_id(client: &Client) -> anyhow::Result<Digest> {
-    Digest::from_hex(client.get_status()?.chain_id).context("the node's chain_id is malformed")
 }

@@ -1,5 +1,6 @@
 //! Seeded random sequences of every entry kind and operation, compared with a plain reference model after each step.
 
+mod approvals;
 mod generator;
 mod model;
 mod operations;
@@ -16,7 +17,7 @@ use slotledger_ledger::{
 };
 use strum::{VariantArray, VariantNames};
 
-use self::{generator::Generator, model::Model, stock::Location};
+use self::{approvals::ApprovalModel, generator::Generator, model::Model, stock::Location};
 use crate::fixture::{DEPOT_COUNT, Fixture, create_parameters, list_seeds};
 
 const STEP_COUNT: usize = 400;
@@ -25,6 +26,7 @@ const IMPLIED_LOT_NAME: &str = "late_issue from the only lot";
 struct Comparison {
     fixture: Fixture,
     model: Model,
+    approvals: ApprovalModel,
     generator: Generator,
     /// By depot and item, the opening stock plus all movements.
     movement_sums: BTreeMap<(u16, u16), i64>,
@@ -65,6 +67,7 @@ impl Comparison {
         Self {
             fixture: Fixture::from_parameters(parameters),
             model,
+            approvals: ApprovalModel::default(),
             generator,
             movement_sums,
             applied_names: BTreeSet::new(),
@@ -169,7 +172,12 @@ impl Comparison {
             json!(proposal)
         );
         let proposal = self.fixture.sign_proposal(proposal, &[0, 1]);
-        self.fixture.commit_requests(*self.model.members.last().unwrap(), &proposal.to_requests().unwrap())
+        self.record_decision(&proposal.proposal.operation, |this| {
+            let execution =
+                this.fixture.commit_requests(*this.model.members.last().unwrap(), &proposal.to_requests().unwrap());
+            let is_accepted = execution.outcomes.last().unwrap().is_applied();
+            (execution, is_accepted)
+        })
     }
 
     fn submit_operation(&mut self, operation: Operation) {

@@ -145,6 +145,7 @@ impl Model {
                 self.coordinators = depots;
             }
             Operation::SetOfficers { .. }
+            | Operation::SetNamedOfficers { .. }
             | Operation::SetWeight { .. }
             | Operation::ReplaceKey { .. }
             | Operation::RotateLinkKey { .. }

@@ -1,17 +1,18 @@
-//! Pairs each depot's key file with its name, so that the order of a shell's glob decides nothing.
+//! Pairs each key file with the name of its depot or officer, so that the order of a shell's glob decides nothing.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use slotledger_ledger::Depot;
+use slotledger_ceremony::read_public_key;
+use slotledger_ledger::{Depot, ProvenKey};
 
-/// One value of `--depots`: `FILE` or `NAME=FILE`.
-struct DepotKey {
+/// One argument that names a key: `FILE` or `NAME=FILE`.
+struct KeyFile {
     name: Option<String>,
     path: PathBuf,
 }
 
-impl DepotKey {
+impl KeyFile {
     fn parse(argument: &Path) -> Self {
         match argument.to_str().and_then(|text| text.split_once('=')).filter(|_| !argument.exists()) {
             Some((name, path)) => Self { name: Some(name.trim().to_owned()), path: path.into() },
@@ -49,7 +50,7 @@ fn simplify_name(name: &str) -> String {
 
 /// Returns the key files by depot index. If the catalog has no `depots`, they get the names that `arguments` state.
 pub fn pair_depot_keys(arguments: &[PathBuf], depots: &mut Vec<Depot>) -> anyhow::Result<Vec<PathBuf>> {
-    let keys = Vec::from_iter(arguments.iter().map(|argument| DepotKey::parse(argument)));
+    let keys = Vec::from_iter(arguments.iter().map(|argument| KeyFile::parse(argument)));
     let is_numbered = |first_number| (first_number..).zip(&keys).all(|(number, key)| key.has_number(number));
     let has_named_key = keys.iter().any(|key| key.find_depot(depots).is_some());
     if depots.is_empty() && keys.iter().any(|key| key.name.is_some()) {
@@ -60,7 +61,21 @@ pub fn pair_depot_keys(arguments: &[PathBuf], depots: &mut Vec<Depot>) -> anyhow
     Ok(keys.into_iter().map(|key| key.path).collect())
 }
 
-fn order_by_name(keys: Vec<DepotKey>, depots: &[Depot]) -> anyhow::Result<Vec<PathBuf>> {
+/// Returns the keys in `arguments` and their officers' names: the stated ones, or else the files' stems if those are
+/// distinct. There are no names if no officer has one.
+pub fn read_officer_keys(arguments: &[PathBuf]) -> anyhow::Result<(Vec<ProvenKey>, Vec<String>)> {
+    let files = Vec::from_iter(arguments.iter().map(|argument| KeyFile::parse(argument)));
+    let labels = Vec::from_iter(files.iter().map(|file| file.list_labels().into_iter().next().unwrap_or_default()));
+    let is_distinct =
+        |label: &&String| labels.iter().filter(|other| other.to_lowercase() == label.to_lowercase()).count() == 1;
+    let get_name = |(file, label): (&KeyFile, &String)| file.name.as_ref().or(Some(label).filter(is_distinct)).cloned();
+    let names = Vec::from_iter(files.iter().zip(&labels).map(get_name));
+    let keys = files.iter().map(|file| read_public_key(&file.path)).collect::<Result<_, _>>()?;
+    let has_names = names.iter().any(Option::is_some);
+    Ok((keys, names.into_iter().filter(|_| has_names).map(Option::unwrap_or_default).collect()))
+}
+
+fn order_by_name(keys: Vec<KeyFile>, depots: &[Depot]) -> anyhow::Result<Vec<PathBuf>> {
     let mut paths: Vec<Option<PathBuf>> = vec![None; depots.len()];
     for key in keys {
         let file = key.path.display();
