@@ -239,7 +239,6 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let is_booked_before = entry.sequence < window.end_sequence;
         // Without a sheet, a pending entry may have been submitted before the count.
         let is_uncertain = entry.sequence < window.uncertain_end_sequence
-            || window.may_have_been_pending(entry)
             || is_pending && !is_live_issue && self.request.after_sequence.is_none();
         let target_order = timing.target_sequence.map(|sequence| match ordering.entries.get(&sequence) {
             Some(&order) => order,

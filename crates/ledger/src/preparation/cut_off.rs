@@ -29,17 +29,6 @@ pub(super) struct Window {
     pub entries: Vec<PastEntry>,
     /// The first sequence number that had not committed when its sheet was opened, if entries were pending then.
     pub first_awaited_sequence: Option<u64>,
-    /// The last ticket that may have been pending when its `book_quantity` was read, if that gives the cut-off.
-    pub read_ticket: Option<u64>,
-}
-
-impl Window {
-    /// Returns whether `entry`, which follows the cut-off, may have been pending when the `book_quantity` was read.
-    pub fn may_have_been_pending(&self, entry: &PastEntry) -> bool {
-        self.read_ticket.is_some_and(|ticket| {
-            entry.acceptance.is_none_or(|it| it.first_pending_sequence <= self.end_sequence && it.ticket <= ticket)
-        })
-    }
 }
 
 /// A time during which the ledger showed one figure.
@@ -78,7 +67,14 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                 let Reading { start_sequence, end_sequence, dates } = self.find_reading(line, quantity)?;
                 // A figure that this node has not shown in this boot may have been read at any moment.
                 let ticket = self.history.find_last_read_ticket(start_sequence..=end_sequence).unwrap_or(u64::MAX);
-                Window { read_ticket: Some(ticket), ..self.read_window(line, Some(end_sequence), Some(dates))? }
+                let mut window = self.read_window(line, Some(end_sequence), Some(dates))?;
+                let may_have_been_pending = |entry: &&PastEntry| {
+                    entry.acceptance.is_none_or(|it| it.first_pending_sequence <= end_sequence && it.ticket <= ticket)
+                };
+                if let Some(entry) = window.entries.iter().chain(&self.queued_entries).rfind(may_have_been_pending) {
+                    window.uncertain_end_sequence = entry.sequence + 1;
+                }
+                window
             }
             (None, None, None) => return Ok(None),
         }))
@@ -134,7 +130,6 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             dates: dates.unwrap_or((first_date.min(following_date), following_date)),
             entries,
             first_awaited_sequence: None,
-            read_ticket: None,
         })
     }
 

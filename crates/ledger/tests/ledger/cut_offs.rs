@@ -460,3 +460,14 @@ fn count_asks_about_the_confirmation_that_has_replaced_a_reversed_surplus() {
     valley.apply_request(0, json!({"kind": "confirm", "item": "rice", "quantity": 500, "counterparty": 1}));
     assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [100_493, 100_993]);
 }
+
+#[test]
+fn figure_that_was_read_while_a_count_was_pending_may_be_newer_than_that() {
+    let mut valley = create_started_valley();
+    valley.queue_request(0, create_live_movement(-7));
+    valley.queue_request(0, create_count(99_000));
+    let count = create_book_count(98_000, valley.read_stock(0));
+    assert_eq!(valley.list_answered_stocks(0, &count, "newer_count"), [98_000]);
+    valley.commit_queue(0);
+    assert_eq!(valley.list_answered_stocks(0, &count, "newer_count"), [98_000]);
+}
