@@ -38,9 +38,27 @@ although a quorum was committing. It took three changes:
 
 Samples from lent windows were in the prototype. They changed its worst p99 on `ridge` by under 1 s, so they were left out.
 
+## Stalls, and sources that shift
+
+The first design left two faults. Both figures are the greatest spread in µs over eight seeds, with one lying hilltop of three.
+
+| Attack | Before | After |
+|---|---|---|
+| A replayed or forged frame in every slot, 150 s without a lease | split in five seeds of five | 92 to 187 |
+| Frames 400 µs late | 190 to 455 | 96 to 168 |
+| Oscillating or split shifts of 300 µs | 131 to 366 | 90 to 174 |
+| None | 87 to 158 | 87 to 159 |
+
+**The split.** The three defences above ended 30 s after the last lease. Extending "never move back" to the whole stall was
+rejected on paper: liars could then hold the survivors of a power cut on their old grid for ever. What tells a recording from a
+real grid is who is on it. A node cannot hear the far end of the valley, so a signer that it has never heard on its own grid has been
+relayed. And a forger has one signature. So beside a proven grid only signers count, and on an earlier grid only known ones (T7).
+The survivors of 110 wiped nodes still move back to their grid.
+
+**The shifts.** The filter limited the weight of a distant sample, but it gets so few that each has a gain of about one half. It
+now drops a sample if most of the recent sources are nearer to the line and over 130 µs from that sample (T11). Trusting
+coordinators instead was not needed, and would have failed where there are none.
+
 ## Open
 
-- After 30 s without a lease, a hilltop that replays or forges a frame in every slot splits the grid in five seeds of five. That takes
-  about 15% of the airtime, out of turn. The replay has an expected failure.
-- A source that shifts its frames pulls remote nodes by up to 600 µs, because the filter averages its sources. A median over
-  sources needs at least three, which a side valley often lacks. Time sources that officers name would give both cases something to trust.
+- A remote node with two sources, or with a lying majority among them, is still pulled by up to 600 µs. Frames are lost beyond 1,250.

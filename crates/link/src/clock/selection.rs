@@ -29,6 +29,20 @@ pub fn get_small_support(membership: &Membership) -> usize {
     MAX_SMALL_SUPPORT.min(membership.max_faulty)
 }
 
+/// Removes the members from `other` whose frames may be forged or replayed (T7). A forger lacks their signatures. A
+/// recording is earlier than `own`, and has signers beyond the node's range, which `neighbors` omits.
+pub fn discard_unproven_members(other: &mut Census, own: &Census, neighbors: NodeSet) {
+    let members = match own.grid_us - other.grid_us {
+        MIN_REPLAY_DELAY_US.. => other.past_signers.intersection(&neighbors),
+        lead_us if lead_us <= -MIN_REPLAY_DELAY_US => other.past_signers,
+        _ => return,
+    };
+    let Census { recent, present, signers, repeated_signers, past_signers, .. } = other;
+    for nodes in [recent, present, signers, repeated_signers, past_signers] {
+        *nodes = nodes.intersection(&members);
+    }
+}
+
 /// Returns the grid that ranks highest, if that is not `own` (T6).
 pub fn find_better_grid<'a>(
     table: &GridTable,

@@ -64,11 +64,37 @@ fn hilltop_cannot_attract_depots_to_a_replayed_or_forged_grid() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a hilltop splits the grid during a stall")]
 fn hilltop_cannot_split_the_grid_during_a_stall() {
     for seed in list_seeds(2) {
-        let spread_us = measure_spread_under_hilltop_liar(Attack::Replay, false, seed);
-        assert!(spread_us < SLOT_US, "known bug: a hilltop splits the grid during a stall: {spread_us} us");
+        for attack in [Attack::Replay, Attack::ForgedGrid] {
+            let spread_us = measure_spread_under_hilltop_liar(attack, false, seed);
+            assert!(spread_us <= get_guard_us(&RadioParameters::DEFAULT), "{attack:?}, seed {seed}: {spread_us} us");
+        }
+    }
+}
+
+#[test]
+fn hilltop_that_shifts_its_frames_does_not_pull_the_side_valley() {
+    for (seed, attack) in [(0, Attack::Shift(400)), (0, Attack::Oscillate(300)), (7, Attack::Split(300))] {
+        let spread_us = measure_spread_under_hilltop_liar(attack, true, seed);
+        let max_spread_us = get_guard_us(&RadioParameters::DEFAULT) - MAX_PROPAGATION_US;
+        assert!(spread_us <= max_spread_us, "{attack:?}: {spread_us} us");
+    }
+}
+
+/// The new grid is earlier than the survivors' grid, as a recording would be.
+#[test]
+fn survivors_on_a_ridge_move_back_to_the_grid_of_wiped_nodes() {
+    for seed in list_seeds(2) {
+        let mut network = Network::new(Conditions { hilltop_count: 3, ..RIDGE }, seed);
+        network.run_for(120 * SECOND_US);
+        network.channel.set_partitions(&[(0..110).collect()]);
+        (0..110).for_each(|index| network.start_node(index, 0, 0));
+        network.run_for(60 * SECOND_US);
+        let get_time = |index| network.get_grid_time(index, network.now_us).unwrap();
+        assert!(get_time(0) + 60 * SECOND_US < get_time(120), "{}", network.describe_grids());
+        network.channel.set_partitions(&[]);
+        network.wait_until_converged(150);
     }
 }
 
