@@ -78,18 +78,21 @@ the earlier reproductions on real nodes, they showed five wrong answers:
 - A date in a totals row was dropped without a question.
 - So was a column that had values only in cancelled rows.
 
+5,000 new random histories (seeds from 61001) found a sixth in 2 of them. An undated row was corrected after the day of a count whose sheet
+was imported later still, and the replacement moved the counted stock. The count now names such entries. 12,000 histories pass.
+
 The tests of word lists for remarks, of dates that were guessed from prose and of document numbers stay removed, with their rules.
 
 ## Size
 
-`crates/records/src/import` shrank from 8,266 to 7,310 lines, and misses its goal of 6,500. Two deletions had a price:
+`crates/records/src/import` shrank from 8,266 to 7,323 lines, and misses its goal of 6,500. Two deletions had a price:
 
 | Deletion | Lines | Price |
 |---|---|---|
 | The special cases for rows under a totals row | 160 | Eight files of the tests that were accepted are refused. Their rows add up to the subtotal by chance, or follow a last total without a figure. |
 | The ids that releases 0.1.0 and 0.2.0 derived, and a count's time from the row above | 100 | One question for such a file |
 
-The remaining 810 lines would take nearly all of the following, by estimate. Each would refuse or ask about files that are read today.
+The remaining 820 lines would take nearly all of the following, by estimate. Each would refuse or ask about files that are read today.
 
 | Feature | Lines |
 |---|---|

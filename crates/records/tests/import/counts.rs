@@ -281,3 +281,14 @@ fn an_older_count_keeps_the_first_receipt_of_an_item() {
     node.import_file(file, BOOKED).unwrap();
     assert_eq!(node.get_change("amoxicillin"), 600);
 }
+
+#[test]
+fn a_count_includes_an_undated_row_that_was_corrected_after_its_day() {
+    let (file, count) = ("id,kind,item,qty\na,write_off,diesel,3\n", "date,item,counted\n2027-02-10,diesel,19999\n");
+    let mut node = Node::with_file(file);
+    node.set_date("2027-02-11");
+    node.import_file(&file.replace('3', "1"), "--changed-rows reverse").unwrap();
+    node.name = "count".to_owned();
+    assert_eq!(get_change_after(&node, count, &format!("{BOOKED} --counted-at end")), -1);
+    node.assert_asked(count, BOOKED, "counted_at", "may correct a row of that day: 2");
+}

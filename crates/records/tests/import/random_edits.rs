@@ -490,7 +490,10 @@ impl World {
                 self.events.push(movement);
             }
             28..31 => {
-                let day_count = if self.random.random_bool(0.1) { 20 } else { self.random.random_range(1..=2) };
+                // The ledger rejects a late issue after 62 days.
+                let may_skip = self.node.get_date() < crate::parse_date("2027-03-15");
+                let day_count =
+                    if self.random.random_bool(0.1) && may_skip { 20 } else { self.random.random_range(1..=2) };
                 self.node.set_date(self.node.get_date().add_days(day_count));
             }
             31 | 32 => match self.stocktake.take() {
@@ -577,6 +580,7 @@ fn after_random_edits_and_true_answers_the_ledger_has_each_event_once() {
         }),
     );
     if let Some((seed, log)) = failures.iter().min_by_key(|(_, log)| log.len()) {
-        panic!("{} histories failed. The shortest has seed {seed}:\n{log}", failures.len());
+        let seeds = Vec::from_iter(failures.iter().map(|(seed, _)| seed));
+        panic!("the histories {seeds:?} failed. The shortest has seed {seed}:\n{log}");
     }
 }

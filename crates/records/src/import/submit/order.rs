@@ -38,6 +38,8 @@ pub struct StatedRequest {
     pub(super) is_unordered: bool,
     /// The committed entries whose side of this count the user must say.
     pub(super) unordered_sequences: Vec<u64>,
+    /// Those of them that may replace an earlier entry. The node takes such an entry to follow the count, and does not ask.
+    pub(super) replacement_sequences: Vec<u64>,
 }
 
 impl StatedRequest {
@@ -202,6 +204,7 @@ impl<'a> Timeline<'a> {
             uncounted_entries: Vec::new(),
             is_unordered: false,
             unordered_sequences: Vec::new(),
+            replacement_sequences: Vec::new(),
         };
         match step.request.kind {
             EntryKind::Count => self.order_count(&events[0], &mut stated),
@@ -294,6 +297,7 @@ impl<'a> Timeline<'a> {
         for (event, _) in events.iter().filter(|(_, is_before)| is_before.is_none()) {
             if let EntryReference::Sequence(sequence) = event.entry {
                 stated.unordered_sequences.push(sequence);
+                stated.replacement_sequences.extend(event.may_replace.then_some(sequence));
             }
         }
         let follows_all = !has_cut_off && events.iter().all(|(_, is_before)| is_before.or(default_side) == Some(true));
@@ -305,7 +309,11 @@ impl<'a> Timeline<'a> {
                 .rfind(|event| event.line.may_have_goods(&count.line) || event.line.kind == EntryKind::Return);
             stated.last_entries.extend(self.last_sequence.map(EntryReference::Sequence));
             stated.last_entries.extend(last_event.map(|event| event.entry.clone()));
-        } else if follows_all && !events.is_empty() && date < Some(self.today) {
+        } else if follows_all
+            && !events.is_empty()
+            && date < Some(self.today)
+            && events.iter().all(|(it, _)| !it.may_replace)
+        {
             stated.request.is_counted = Some(true);
         } else {
             // An undated count precedes the booked rows under it.
@@ -314,7 +322,7 @@ impl<'a> Timeline<'a> {
             stated.request.counted_on = date.or(later_dates.min().filter(|_| !has_cut_off));
             for (event, is_before) in events {
                 // Behind a cut-off, the node applies a general answer only to the entries that it doubts itself.
-                match is_before.or(default_side.filter(|_| has_cut_off)) {
+                match is_before.or(default_side.filter(|_| has_cut_off || event.may_replace)) {
                     Some(true) => stated.counted_entries.push(event.entry.clone()),
                     Some(false) => stated.uncounted_entries.push(event.entry.clone()),
                     None => stated.request.is_counted = default_side,

@@ -90,7 +90,13 @@ pub fn prepare_series<E>(
             _ => stated.is_unordered.then(|| describe_sequences(&stated.unordered_sequences)),
         };
         if step.request.kind == EntryKind::Count {
-            unordered_counts.extend(doubts.map(|text| (step, text)));
+            let replacements = Vec::from_iter(stated.replacement_sequences.iter().map(u64::to_string)).join(", ");
+            let advice = if replacements.is_empty() {
+                ""
+            } else {
+                "\n    The answer also holds for these undated entries, which may correct a row of that day: "
+            };
+            unordered_counts.extend(doubts.map(|text| (step, format!("{text}{advice}{replacements}"))));
         } else if stated.is_unordered
             && stated.request.is_counted.is_none()
             && !matches!(prediction, Prediction::Question(_))
