@@ -55,6 +55,9 @@ without clock chips, and extreme device times gave no wrong answer.
 One history did. Supervisors stated 17:00 while the ledger had the default offset, officers then set +08:00, and the date advanced at once.
 A stated time cannot tell a corrected offset from daylight saving time, so a change of the offset now ends it.
 
+Admitting the movements that do not depend on the date under a lag was tried again. All four profiles of the model then book one under a
+past date, at their first seed. A count that is later entered with a date between would take that movement for an earlier one, so the rule stays.
+
 ## What failed
 
 A node holds its queue as soon as it catches up to an unexpected date. That protects entries across a restart. It did not
