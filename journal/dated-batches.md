@@ -32,7 +32,9 @@ unreviewed date blocks is put on hold, because only then may that report overtak
 ## Cost
 
 With a midnight at 70 s and clocks 12 s apart, the entries from 55 s to 85 s took 2.0% longer in sum than without one (7 nodes, seeds 1 to 10).
-That includes the airtime of the reports. A hostile leader gains nothing: it cannot choose a date, and it could always ignore a batch.
+With 150 nodes at 75 entries/s and seeds 71001 to 71003, the longest wait within 40 s around the midnight was 16.7 to 16.9 s, against 15.4 to 17.2 s
+without one, and the median 10.3 to 11.6 s against 10.0 to 10.4 s. Both comparisons include the airtime of the reports, which is not new.
+A hostile leader gains nothing: it cannot choose a date, and it could always ignore a batch.
 
 ## What remains
 
