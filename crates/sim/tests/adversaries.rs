@@ -112,7 +112,7 @@ fn play_with_plan_samples(
     let has_plan = |sample_index: &i64| {
         simulation.run_until(sample_index * SAMPLE_US);
         let statuses = [babbler, victim].map(|node| simulation.get_status(node).unwrap().0);
-        leading_count += i64::from(statuses[0].leader == Some(victim));
+        leading_count += i64::from(statuses.iter().any(|status| status.leader == Some(victim)));
         statuses.iter().all(|status| status.step.is_some() && status.leader != Some(victim))
     };
     let sample_indexes = (FROM_S * SECOND_US / SAMPLE_US..UNTIL_S * SECOND_US / SAMPLE_US).filter(has_plan).collect();

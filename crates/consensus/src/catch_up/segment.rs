@@ -16,20 +16,34 @@ use crate::wire::{Rows, Segment, ServedBlock, Votes, get_hash_prefix};
 /// the largest block that release 0.1 could commit.
 const MAX_SEGMENT_ENTRY_BYTES: usize = 11_000 * MAX_EXPANSION_FACTOR;
 
+/// Iterates over the committed blocks that a segment after `base_height` can hold.
+pub(crate) fn iter_served_blocks(chain: &Chain, base_height: u64) -> impl Iterator<Item = ServedBlock> {
+    let (model, mut free_bytes) = (chain.load_model(base_height + 1), MAX_SEGMENT_ENTRY_BYTES);
+    (base_height + 1..=chain.height()).map_while(move |height| {
+        let certified = chain.get_block(height)?;
+        free_bytes = free_bytes.checked_sub(count_entry_bytes(&certified.block))?;
+        let Certificate { round, aggregate, child_hash } = certified.certificate;
+        Some(ServedBlock {
+            rows: Rows::new(&certified.block.batches, &model),
+            round,
+            child_hash,
+            votes: Votes(aggregate),
+        })
+    })
+}
+
 /// Returns the `block_count` blocks after `base_height`, of which the last may be the tip, if `chain` has them all and
 /// their entries do not exceed the limit of a segment.
 pub fn build_segment(chain: &Chain, base_height: u64, block_count: u8) -> Option<Segment> {
     let last_height = base_height.checked_add(block_count.into()).filter(|&height| height <= chain.height() + 1)?;
-    let (model, mut blocks, mut free_bytes) = (chain.load_model(base_height + 1), Vec::new(), MAX_SEGMENT_ENTRY_BYTES);
-    for height in base_height + 1..=last_height.min(chain.height()) {
-        let certified = chain.get_block(height)?;
-        free_bytes = free_bytes.checked_sub(count_entry_bytes(&certified.block))?;
-        let Certificate { round, aggregate, child_hash } = certified.certificate;
-        let rows = Rows::new(&certified.block.batches, &model);
-        blocks.push(Box::new(ServedBlock { rows, round, child_hash, votes: Votes(aggregate) }));
+    let committed_count = last_height.min(chain.height()).saturating_sub(base_height) as usize;
+    let blocks = Vec::from_iter(iter_served_blocks(chain, base_height).take(committed_count).map(Box::new));
+    if blocks.len() < committed_count {
+        return None;
     }
     let tip = if last_height > chain.height() { Some(chain.find_attested_block()?) } else { None };
-    let tip = tip.map(|tip| Box::new((Rows::new(&tip.candidate.block.batches, &model), tip.attestation)));
+    let encode_rows = |tip: &AttestedBlock| Rows::new(&tip.candidate.block.batches, &chain.load_model(base_height + 1));
+    let tip = tip.map(|tip| Box::new((encode_rows(tip), tip.attestation)));
     Some(Segment::Chain { base_height, blocks, tip })
 }
 

@@ -9,6 +9,8 @@ use crate::wire::{DETAIL_COUNT, Heartbeat, Position, Profile, Progress, Report, 
 pub const MAX_NEAR_LAG_BLOCKS: u64 = DETAIL_COUNT as u64 - 32;
 /// A relayed report can be this many blocks or segments older than the known position.
 const MAX_REGRESSION: u64 = 64;
+/// A laggard that has not reported for this long may have been off.
+const MAX_REPORT_INTERVAL_SLOTS: Slot = 200;
 /// The least time that a restart takes.
 const RESTART_SLOTS: Slot = 100;
 
@@ -30,6 +32,7 @@ pub struct PeerProgress {
     /// The last slot in which it voted or said that it was ready, with the committed height at that time.
     readiness: (Slot, u64),
     first_lag: Option<(u64, u64)>,
+    listening_start: (GridTime, u64),
     profile: Option<Profile>,
 }
 
@@ -89,6 +92,11 @@ impl PeerProgress {
         self.first_lag
     }
 
+    /// While it lags, returns the time from which it has probably received the channel, and the committed height then.
+    pub fn listening_start(&self) -> (GridTime, u64) {
+        self.listening_start
+    }
+
     /// Returns its software and faults.
     pub fn profile(&self) -> Option<Profile> {
         self.profile
@@ -112,6 +120,7 @@ impl PeerProgress {
 
     /// Records `report`, whose details are relative to the committed `height`.
     pub(super) fn record_report(&mut self, report: Report, height: u64, time: GridTime, is_direct: bool) {
+        let previous_position = self.position;
         self.position = match (report.progress, self.position) {
             (Progress::Behind(detail), _) => Some(Position::Chain(expand_near_height(detail, height))),
             (Progress::FarBehind(detail), Some(Position::Chain(known_height))) => {
@@ -125,6 +134,12 @@ impl PeerProgress {
             (Progress::FarBehind(_) | Progress::Downloading(_), _) => None,
             (_, position) => position,
         };
+        // A report may count a notarized block, so only a larger step back shows a lost disk.
+        let has_regressed = matches!((self.position, previous_position),
+            (Some(Position::Chain(own_height)), Some(Position::Chain(previous_height))) if own_height + 1 < previous_height);
+        if !self.is_lagging() || has_regressed || time.slot() > self.report_time.slot() + MAX_REPORT_INTERVAL_SLOTS {
+            self.listening_start = (time, height);
+        }
         self.first_lag = match self.position {
             // A relay must not move a laggard to the end of the queue.
             _ if !report.progress.is_lagging() => self.first_lag.filter(|_| !is_direct),

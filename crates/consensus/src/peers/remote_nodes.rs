@@ -16,8 +16,13 @@ impl Peers {
     pub fn find_remote_nodes(&self, committee: &Committee, min_slot: Slot) -> NodeSet {
         let matrix = self.matrix();
         let online_nodes = self.filter_nodes(committee.members(), |peer| peer.link.active_slot() >= min_slot);
-        let claimed_nodes =
-            online_nodes.iter().fold(NodeSet::new(), |all, node| all.union(&matrix.get_remote_nodes(node)));
+        // A claim from a cold start must not make a node remote that was heard afterwards, and is now off.
+        let list_claimed_nodes = |claimant: NodeIndex| {
+            self.filter_nodes(matrix.get_remote_nodes(claimant), |peer| {
+                self.channel().has_terrain() || peer.link.heard_slot() < Some(self[claimant].progress.heartbeat_slot())
+            })
+        };
+        let claimed_nodes = online_nodes.iter().fold(NodeSet::new(), |all, node| all.union(&list_claimed_nodes(node)));
         let is_remote = |&node: &NodeIndex| {
             let (link, quality) = (&self[node].link, matrix.get_own_quality(node));
             // Some nodes hear only a head.

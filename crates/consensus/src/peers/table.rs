@@ -133,7 +133,8 @@ impl Peers {
             // It does not know that its next entries are in a block already.
             _ if progress.is_lagging()
                 && progress.position() < Some(Position::Chain(demand.batch_height()))
-                && demand.batch_height() + 1 < progress.report_height() =>
+                && (demand.batch_height() + 1 < progress.report_height()
+                    || progress.position() < Some(Position::Chain(progress.report_height().saturating_sub(3)))) =>
             {
                 0
             }

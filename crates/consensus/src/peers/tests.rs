@@ -1,7 +1,8 @@
 //! Tests of the estimates, through [`Peers`].
 
 use rand::SeedableRng;
-use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_crypto::{NodeIndex, NodeSet, SecretKey};
+use slotledger_ledger::Committee;
 use slotledger_link::GridTime;
 use slotledger_radio::RadioParameters;
 
@@ -191,4 +192,31 @@ fn gateway_gains_trust_by_a_remote_batch_but_not_by_its_summaries() {
     peers.rate_gateways(gateway, remote_nodes, remote_nodes);
     let [liar_trust, untried_trust, gateway_trust] = [1, 3, 2].map(|node| peers[node].reputation.gateway_trust());
     assert!(liar_trust < untried_trust && untried_trust < gateway_trust);
+}
+
+#[test]
+fn claim_from_before_the_last_frame_of_a_node_does_not_make_it_remote() {
+    let public_keys = (0..10).map(|index| SecretKey::from_seed(&[index; 32]).public_key()).collect();
+    let committee = Committee::new(public_keys, vec![1; 10]).unwrap();
+    for (claim_slot, is_remote) in [(5, false), (15, true)] {
+        let mut peers = Peers::new(GridTime(0));
+        peers.record_frame(2, 10);
+        peers.record_report(1, Report::default(), 0, GridTime::of_slot(claim_slot), false);
+        let remote_nodes = NodeSet::from_iter([2]);
+        peers.record_heartbeat(1, &Heartbeat { remote_nodes, ..Heartbeat::new(Position::Chain(0)) });
+        peers.record_frame(1, 1000);
+        assert_eq!(peers.find_remote_nodes(&committee, 500).contains(2), is_remote);
+    }
+}
+
+#[test]
+fn far_laggard_gets_no_second_grant_for_the_batch_in_the_latest_proposal() {
+    for (height, expected_bytes) in [(49, 9), (20, 0)] {
+        let mut peers = Peers::new(GridTime(0));
+        let report =
+            Report { request: SizeClass::round_up(9), progress: Progress::Behind(height), ..Report::default() };
+        peers.record_block(&Rows { depots: NodeSet::full(1), batches: vec![vec![0; 9]] }, 52, START);
+        peers.record_report(0, report, 50, START, true);
+        assert_eq!(peers.estimate_request_bytes(0), expected_bytes);
+    }
 }

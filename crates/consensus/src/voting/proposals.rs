@@ -36,6 +36,8 @@ struct WaitingProposal {
     size_bytes: usize,
     /// The blocks that have the proposal's hash prefix, and that its attestation is not for.
     excluded_hashes: Vec<Digest>,
+    /// The unverified certificate that a plan has published. A later proposal repeats it only if it notarizes a child.
+    votes: Option<Aggregate>,
 }
 
 impl WaitingProposal {
@@ -65,6 +67,7 @@ impl Proposals {
             proposal,
             size_bytes: size_bytes.max(MIN_PROPOSAL_BYTES),
             excluded_hashes: Vec::new(),
+            votes: None,
         });
         while self.waiting.iter().map(|waiting| waiting.size_bytes).sum::<usize>() > MAX_WAITING_BYTES {
             self.waiting.pop_front();
@@ -99,6 +102,18 @@ impl Proposals {
             }
             Err(_) => self.last_invalid = Some(waiting.id),
         }
+    }
+
+    /// Keeps the unverified `votes` on the waiting proposal with `id`.
+    pub fn add_waiting_votes(&mut self, id: &ObjectId, votes: Aggregate) {
+        if let Some(waiting) = self.waiting.iter_mut().rfind(|waiting| waiting.id == *id) {
+            waiting.votes = Some(votes);
+        }
+    }
+
+    /// Returns the identifier of the proposal that is being evaluated, with the votes that were kept for it.
+    pub fn get_evaluated_votes(&self) -> Option<(ObjectId, Aggregate)> {
+        self.evaluating.as_ref().and_then(|waiting| Some((waiting.id, waiting.votes?)))
     }
 
     pub fn is_waiting(&self, id: &ObjectId) -> bool {

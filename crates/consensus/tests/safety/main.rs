@@ -4,6 +4,7 @@
 mod batches;
 mod blocks;
 mod bounds;
+mod catch_up;
 mod confirmations;
 mod diagnosis;
 mod divergence;

@@ -1,0 +1,110 @@
+//! A laggard uses what it overhears, and the leader serves it nothing else twice (rule S1).
+
+use std::ops::Range;
+
+use slotledger_consensus::leader::HonestPolicy;
+use slotledger_consensus::statement::compute_commitment;
+use slotledger_consensus::wire::*;
+use slotledger_core_api::Core;
+use slotledger_crypto::NodeIndex;
+use slotledger_ledger::get_chained_finalize_message;
+
+use crate::harness::{Host, LEADER, PEERS, Script, TARGET, create_issue};
+
+const LAGGARD: NodeIndex = 3;
+const HISTORY_HEIGHT: u64 = 200;
+
+/// Returns a target that leads, with the blocks up to [`HISTORY_HEIGHT`] and an uncommitted one.
+fn create_history() -> Script {
+    let mut script = Script::new();
+    for card in 2..=HISTORY_HEIGHT {
+        script.commit_block(&Script::execute_batch(&script.get_ledger(), LEADER, vec![create_issue(card)]));
+    }
+    // The node's block store has only what was on disk at its start.
+    script.host.restart_node();
+    script.commit_boot_entry();
+    script.host.node.set_policy(Box::new(HonestPolicy));
+    script.submit_issues(&[1]);
+    let get_report = |node| (node != LAGGARD).then(Report::default);
+    script.follow_target_with_reports(get_report, |host| host.node.chain().view().tip().is_some());
+    script
+}
+
+/// Lets the target lead a busy ledger while [`LAGGARD`] reports `height`. Returns the heights and the symbol count of
+/// each segment in the next plan that serves that height.
+fn wait_for_segments(script: &mut Script, height: u64) -> Vec<(Range<u64>, u16)> {
+    let progress = Progress::Behind(truncate_detail(height));
+    let get_report =
+        |node| Report { progress: if node == LAGGARD { progress } else { Progress::READY }, ..Report::default() };
+    let get_start = |host: &Host| host.node.schedule().filter(|it| it.plan.leader == TARGET).map(|it| it.start);
+    for _ in 0..100 {
+        let start = get_start(&script.host);
+        script.follow_target_with_reports(get_report, |host| get_start(host).is_some() && get_start(host) != start);
+        let (now_us, sections) = (script.host.now_us, script.host.node.schedule().unwrap().plan.sections.clone());
+        script.host.node.submit(now_us, now_us as u64, create_issue(now_us as u64)).unwrap();
+        let segments = Vec::from_iter(sections.into_iter().filter_map(|section| match section {
+            Section::Serve { position: Position::Chain(height), block_count, symbol_count, .. } => {
+                Some((height..height + u64::from(block_count), symbol_count))
+            }
+            _ => None,
+        }));
+        if segments.iter().any(|(heights, _)| heights.contains(&height)) {
+            return segments;
+        }
+    }
+    panic!("100 plans have served nothing to a node at height {height}");
+}
+
+#[test]
+fn a_laggard_is_not_served_the_blocks_that_it_has_overheard() {
+    let (mut script, mut height) = (create_history(), 1);
+    let mut segments = wait_for_segments(&mut script, height);
+    let max_height = script.get_ledger().height() + 2;
+    while height < HISTORY_HEIGHT {
+        assert_eq!(segments[0].0.start, height);
+        height = segments.last().unwrap().0.end;
+        if height < HISTORY_HEIGHT {
+            segments = wait_for_segments(&mut script, height);
+        }
+    }
+    let ledger_height = script.get_ledger().height();
+    assert!(height <= max_height && max_height < ledger_height, "served {height} of {ledger_height} blocks");
+}
+
+#[test]
+fn a_failed_segment_gets_a_few_more_symbols_and_then_all() {
+    let mut script = create_history();
+    let [first, second, third] = [(); 3].map(|()| wait_for_segments(&mut script, 1));
+    let (heights, symbol_count) = first[0].clone();
+    assert_eq!([&second[0].0, &third[0].0], [&heights; 2]);
+    assert!(3 * second[0].1 < symbol_count && third[0].1 >= symbol_count, "{first:?}, {second:?}, {third:?}");
+    assert!(second[1].0.start >= first.last().unwrap().0.end, "the transfer continues after the repair");
+}
+
+/// No later proposal repeats the certificate of a block without a child.
+#[test]
+fn a_laggard_commits_an_overheard_block_with_the_certificate_from_its_plan() {
+    for (signers, expected_height) in [(&PEERS[..2], 2), (&PEERS[..], 3)] {
+        let mut script = Script::new();
+        let [missed, _] = Script::create_siblings(&script.get_ledger());
+        let overheard = Script::execute_batch(&missed.ledger, LEADER, vec![create_issue(3)]);
+        let lease = script.ensure_lease();
+        script.send_proposal(3, Motion::Notarize(1, script.create_body(&overheard)));
+        let id = script.send_proposal(3, script.create_finalize_motion(&overheard, Origin::Notarize(1), None));
+        let (ledger, commitment) = (&overheard.ledger, compute_commitment(None, &Default::default(), &lease));
+        let message = get_chained_finalize_message(
+            &ledger.chain_id(),
+            3,
+            1,
+            &ledger.block_hash(),
+            &ledger.state_root(),
+            &commitment,
+        );
+        let certificate = Some(Votes(script.sign_aggregate(signers, &message)));
+        script.send_plan(Plan { height: 3, proposal: Some(id), certificate, ..Plan::default() }, LEADER);
+        script.send_plan(Plan { height: 3, ..Plan::default() }, LEADER);
+        script.serve_block(&missed, script.sign_aggregate(&PEERS, &Script::get_commit_message(&missed)));
+        script.finish_plan();
+        assert_eq!(script.get_ledger().height(), expected_height);
+    }
+}
