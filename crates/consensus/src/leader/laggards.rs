@@ -30,7 +30,7 @@ pub(super) struct Account {
     /// The position from which the node was last served.
     position: Option<Position>,
     /// Rises with each service after which the node did not advance, or fell behind again without a vote.
-    pub strike_count: u32,
+    strike_count: u32,
     /// Whether the last change of the node's position was forward.
     pub has_advanced: bool,
     /// The start of the last plan that served its position.
@@ -63,6 +63,12 @@ impl Laggards {
 
     pub fn get_account(&self, node: NodeIndex) -> &Account {
         &self.accounts[usize::from(node)]
+    }
+
+    /// Returns the strikes of `node`, without that for a service whose result it has not reported yet.
+    pub fn count_strikes(&self, context: &Context, node: NodeIndex) -> u32 {
+        let account = self.get_account(node);
+        account.strike_count.saturating_sub((account.service_time > context.peers[node].progress.report_time()).into())
     }
 
     /// Records that `voters` have the chain.

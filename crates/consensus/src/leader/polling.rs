@@ -151,7 +151,7 @@ impl Leader {
             self.is_polling = !is_complete
                 && self.confirmation_count < max_pass_count
                 && has_time
-                && !poll.are_missing_depots_absent(context);
+                && !poll.is_amendment_certain(context);
             if !is_complete && !self.is_polling {
                 self.proposer.set_amendment(self.attest_new_block(context));
             }

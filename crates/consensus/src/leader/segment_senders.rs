@@ -20,10 +20,13 @@ pub(super) fn select_senders(
     relay_ratio: f32,
     rng: &mut impl Rng,
 ) -> (Vec<NodeIndex>, f32) {
-    let weak_nodes = context.peers.filter_nodes(receivers, |peer| {
-        peer.link.quality() < 1.5 * WEAK_LINK_QUALITY
-            || context.peers.channel().has_terrain() && peer.link.quality() < 0.85
-    });
+    let min_quality = match context.peers.channel().has_terrain() {
+        true => 0.85,
+        // A node that has just returned has left some windows unused, which says nothing about its link.
+        false if strike_count == 0 && !receivers.iter().any(|node| context.is_near(node)) => WEAK_LINK_QUALITY,
+        false => 1.5 * WEAK_LINK_QUALITY,
+    };
+    let weak_nodes = context.peers.filter_nodes(receivers, |peer| peer.link.quality() < min_quality);
     let surplus = 1.0 + 0.25 * (strike_count % MAX_STRIKE_COUNT) as f32;
     // After two failures, the link matrix is probably wrong.
     if strike_count % MAX_STRIKE_COUNT < 2

@@ -3,7 +3,7 @@
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 use slotledger_ledger::Committee;
 
-use super::link_quality::WEAK_LINK_QUALITY;
+use super::link_quality::{DEAD_LINK_QUALITY, WEAK_LINK_QUALITY};
 use super::table::Peers;
 use crate::timing::Slot;
 
@@ -30,7 +30,8 @@ impl Peers {
             (claimed_nodes.contains(node) || is_relayed)
                 && quality < DIRECT_LINK_QUALITY
                 // Without terrain few nodes publish rows, and frames from a cold start list nodes that are not remote.
-                && (self.channel().has_terrain() || link.heard_slot() < Some(min_slot))
+                // A node that lacks the link key calls itself remote, but its beacons arrive.
+                && (self.channel().has_terrain() || link.heard_slot() < Some(min_slot) && quality < DEAD_LINK_QUALITY)
         };
         let nodes: NodeSet = committee.members().iter().filter(is_remote).collect();
         nodes.difference(&matrix.filter_central_nodes(nodes, committee.max_faulty()))

@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use slotledger_crypto::{NodeIndex, NodeSet, SecretKey};
 use slotledger_ledger::Committee;
-use slotledger_link::GridTime;
+use slotledger_link::{GridTime, LinkEstimate};
 use slotledger_radio::RadioParameters;
 
 use super::table::Peers;
@@ -195,11 +195,12 @@ fn gateway_gains_trust_by_a_remote_batch_but_not_by_its_summaries() {
 }
 
 #[test]
-fn claim_from_before_the_last_frame_of_a_node_does_not_make_it_remote() {
+fn node_is_not_remote_if_it_was_heard_after_the_claim_or_its_beacons_arrive() {
     let public_keys = (0..10).map(|index| SecretKey::from_seed(&[index; 32]).public_key()).collect();
     let committee = Committee::new(public_keys, vec![1; 10]).unwrap();
-    for (claim_slot, is_remote) in [(5, false), (15, true)] {
+    for (claim_slot, quality, is_remote) in [(5, 0.0, false), (15, 0.0, true), (15, 0.5, false)] {
         let mut peers = Peers::new(GridTime(0));
+        peers.record_own_links(vec![LinkEstimate { node: 2, quality, is_remote: true }], 10, 500);
         peers.record_frame(2, 10);
         peers.record_report(1, Report::default(), 0, GridTime::of_slot(claim_slot), false);
         let remote_nodes = NodeSet::from_iter([2]);
