@@ -1,4 +1,4 @@
-//! Brings a node that lacks blocks up to date (rules S1 to S9, K8 and K9).
+//! Brings a node that lacks blocks up to date (rules S1 to S12, K8 and K9).
 
 pub(crate) mod change_proofs;
 pub(crate) mod divergence;

@@ -1,4 +1,4 @@
-//! Decides which laggards a plan may serve, and in which order (rule S1).
+//! Decides which laggards a plan may serve, and in which order (rule S12).
 
 use std::cmp::Reverse;
 

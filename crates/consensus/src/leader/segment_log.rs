@@ -1,4 +1,4 @@
-//! Cuts the data that laggards lack into segments, and remembers those that the leader has served (rule S1).
+//! Cuts the data that laggards lack into segments, and remembers those that the leader has served (rule S10).
 
 use std::collections::VecDeque;
 use std::ops::Range;

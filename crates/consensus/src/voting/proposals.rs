@@ -11,7 +11,7 @@ use super::ballot::{Ballot, ProposalError, has_base};
 use crate::chain::ChainView;
 use crate::wire::{Attestation, Motion, ObjectId, Origin, Progress, Proposal};
 
-/// A laggard keeps this many bytes of the proposals that it overhears, so that only its gap must be served (rule S1).
+/// A laggard keeps this many bytes of the proposals that it overhears, so that only its gap must be served (rule S10).
 const MAX_WAITING_BYTES: usize = 256 * 1024;
 /// The least that one waiting proposal counts, for its fixed fields.
 const MIN_PROPOSAL_BYTES: usize = 1024;

@@ -1,4 +1,4 @@
-//! A laggard uses what it overhears, and the leader serves it nothing else twice (rule S1).
+//! A laggard uses what it overhears, and the leader serves it nothing else twice (rule S10).
 
 use std::ops::Range;
 
