@@ -81,9 +81,11 @@ impl Node {
         // A hostile leader can leave half of the honest nodes a few blocks behind. A candidate fetches those.
         let is_named = vacancy.standby == Some(self.signer.index)
             || self.grid.leadership.is_ordered(slot)
-            || self.grid.leadership.find_reserved_delay(self.signer.index).is_some();
+            || self.grid.leadership.find_reserved_delay(self.signer.index).is_some() && self.candidacy.has_airtime();
         let max_lag_blocks = if is_named { MAX_CANDIDATE_LAG_BLOCKS } else { 0 };
-        (is_suitable || is_named || slot > vacancy.start + 2 * PERIOD_SLOTS)
+        // The coordinators' turns can use up the first lotteries, so a node at its duty cycle waits for more.
+        let period_count = if self.candidacy.has_airtime() { 2 } else { 8 };
+        (is_suitable || is_named || slot > vacancy.start + period_count * PERIOD_SLOTS)
             && self.is_member()
             && !self.is_returning()
             && self.network_height.confirmed_height() <= self.chain.height() + max_lag_blocks
