@@ -51,9 +51,8 @@ impl Extent {
                 let (mut block_count, mut size_bytes) = (0, SEGMENT_HEADER_BYTES);
                 for block in iter_served_blocks(context.chain, height).take(max_count) {
                     let block_bytes = encode(&block).len();
-                    if block_count > 0 && size_bytes + block_bytes / 2 > max_bytes.min(MAX_SEGMENT_BYTES)
-                        || block_count > 0 && block_bytes > MAX_SEGMENT_BYTES
-                    {
+                    let is_full = size_bytes + block_bytes / 2 > max_bytes.min(MAX_SEGMENT_BYTES);
+                    if block_count > 0 && (is_full || block_bytes > MAX_SEGMENT_BYTES) {
                         break;
                     }
                     (block_count, size_bytes) = (block_count + 1, size_bytes + block_bytes);

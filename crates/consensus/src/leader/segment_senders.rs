@@ -35,7 +35,9 @@ pub(super) fn select_senders(
         return (senders, surplus * ((1.0 - DESIGN_LOSS) / delivery_rate.max(0.35)).max(0.9) * 1.1);
     }
     // Helpers may be hostile, so the leader also tries alone.
-    if weak_nodes.is_empty() && (relay_ratio < 0.3 && strike_count % 2 == 0 || strike_count % MAX_STRIKE_COUNT == 2) {
+    if weak_nodes.is_empty()
+        && (relay_ratio < 0.3 && strike_count.is_multiple_of(2) || strike_count % MAX_STRIKE_COUNT == 2)
+    {
         return (vec![context.index], surplus);
     }
     let named_senders = weak_nodes
