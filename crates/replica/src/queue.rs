@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use slotledger_core_api::{SubmitError, Ticket};
-use slotledger_ledger::EncodedEntry;
+use slotledger_ledger::{EncodedEntry, QueuePreview};
 
 use crate::records::{RequestHash, Submission, SubmissionContext, SubmissionState};
 use crate::refusal::Refusal;
@@ -46,6 +46,9 @@ pub(crate) struct SubmissionQueue {
     unsynced: VecDeque<Submission>,
     /// The ticket of the last submission with a source since the node started, or 0.
     pub last_source_ticket: Ticket,
+    /// Once the node has recovered, only a block or a checkpoint removes an entry, so it is valid for its height.
+    preview: Option<QueuePreview>,
+    is_preview_reusable: bool,
 }
 
 impl SubmissionQueue {
@@ -65,6 +68,24 @@ impl SubmissionQueue {
     /// Returns the submissions whose entries will execute after the blocks in `store`, in their order.
     pub fn list_queued_submissions<S: Store>(&self, store: &S) -> Result<Vec<Submission>, S::Error> {
         Ok(store.get_pending_submissions()?.into_iter().chain(self.iter_unsynced(store)?.cloned()).collect())
+    }
+
+    /// Returns the entries of [`Self::list_queued_submissions`]. It reads `store` once for each height.
+    pub fn get_preview<S: Store>(&mut self, view: &View, store: &S) -> Result<&mut QueuePreview, S::Error> {
+        self.drop_outdated_preview(view);
+        if self.preview.is_none() {
+            let mut preview = QueuePreview::new(&view.ledger, view.depot);
+            for submission in self.list_queued_submissions(store)? {
+                preview.push_entry(submission.entry.clone(), submission.get_acceptance());
+            }
+            (self.preview, self.is_preview_reusable) = (Some(preview), view.is_recovered);
+        }
+        Ok(self.preview.as_mut().expect("the preview is loaded"))
+    }
+
+    /// Releases a preview that `view` has outdated, which keeps an old state in memory.
+    pub fn drop_outdated_preview(&mut self, view: &View) {
+        self.preview.take_if(|preview| !self.is_preview_reusable || preview.get_height() != view.ledger.height());
     }
 
     /// Returns the queued entries that `store` does not show yet.
@@ -107,6 +128,9 @@ impl SubmissionQueue {
         submit(submission.clone())?;
         if submission.source.is_some() {
             self.last_source_ticket = ticket;
+        }
+        if let Some(preview) = self.preview.as_mut().filter(|_| !is_unknown) {
+            preview.push_entry(submission.entry.clone(), submission.get_acceptance());
         }
         self.unsynced.push_back(submission);
         Ok(ticket)

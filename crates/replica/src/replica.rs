@@ -105,6 +105,7 @@ impl Replica {
         clock: HostClock,
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
     ) -> Result<Review, S::Error> {
+        self.queue.drop_outdated_preview(view);
         let is_stalled = !matches!(status.state, State::Ready);
         self.disk_lack_count = if is_stalled && lacks_disks(view, status) { self.disk_lack_count + 1 } else { 0 };
         let state = match view.get_stale_reason() {

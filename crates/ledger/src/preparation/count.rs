@@ -72,7 +72,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         }
         if let Some(window) = &window {
             let awaited_entries = self.list_awaited_entries(line, window)?;
-            for entry in awaited_entries.iter().chain(&window.entries).chain(&self.queued_entries) {
+            for entry in awaited_entries.iter().chain(&window.entries).chain(self.queued_entries) {
                 self.order_entry(line, entry, window, has_unbooked_documents, &mut ordering)?;
             }
         }
@@ -175,7 +175,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                             .all(|it| it.kind == MovementKind::CountAdjustment && !it.is_reversal)
                         && entry.iter_movements(line).next().is_some()
                 };
-                (!window.entries.iter().chain(&self.queued_entries).any(is_booked_since)).then_some(true)
+                (!window.entries.iter().chain(self.queued_entries).any(is_booked_since)).then_some(true)
             }
             // A stock move may have overtaken the pending entries that a sheet counts.
             _ if bounds.0 > last_bounds.1 && is_count => Some(true),

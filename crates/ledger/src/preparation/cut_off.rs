@@ -71,7 +71,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                 let may_have_been_pending = |entry: &&PastEntry| {
                     entry.acceptance.is_none_or(|it| it.first_pending_sequence <= end_sequence && it.ticket <= ticket)
                 };
-                if let Some(entry) = window.entries.iter().chain(&self.queued_entries).rfind(may_have_been_pending) {
+                if let Some(entry) = window.entries.iter().chain(self.queued_entries).rfind(may_have_been_pending) {
                     window.uncertain_end_sequence = entry.sequence + 1;
                 }
                 window
@@ -209,18 +209,18 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             Some(after_sequence) => json!({"after_sequence": after_sequence}),
             None => json!({"counted_on": date}),
         };
-        let present_fields = create_fields(self.get_position_before(u64::MAX), self.ledger.date());
+        let present_fields = create_fields(self.queue.get_position_before(u64::MAX), self.ledger.date());
         let pending_entries = self.queued_entries.iter().rev().filter(|it| it.iter_movements(line).next().is_some());
         let pending_answers = pending_entries.map(|entry| {
             let movement = entry.iter_movements(line).next();
             let goods = describe_goods(catalog, line.item, lot, movement.map_or(0, |it| it.quantity.unsigned_abs()));
             let label = format!("Before {}", describe_entry(entry, movement, &goods, true));
-            Answer::new(label, create_fields(self.get_position_before(entry.sequence), entry.date))
+            Answer::new(label, create_fields(self.queue.get_position_before(entry.sequence), entry.date))
         });
         let earlier_readings = readings.iter().filter(|reading| reading.end_sequence < committed_end);
         let earlier_answers = earlier_readings.map(|&Reading { end_sequence, dates: (_, date), .. }| {
             let label = format!("Before entry {end_sequence} of {}", date.format_day_and_month());
-            Answer::new(label, create_fields(self.get_position_before(end_sequence), date))
+            Answer::new(label, create_fields(self.queue.get_position_before(end_sequence), date))
         });
         let present_answer = Answer::new("After the last entry of these goods", present_fields);
         Question::new("count_cut_off", text, [present_answer].into_iter().chain(pending_answers).chain(earlier_answers))

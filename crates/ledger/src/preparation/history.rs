@@ -57,11 +57,6 @@ pub trait DepotHistory {
         visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
     ) -> Result<bool, Self::Error>;
 
-    /// Returns the acceptance of the queued entry at `index`, if it is recorded.
-    fn get_queued_acceptance(&self, _index: usize) -> Option<Acceptance> {
-        None
-    }
-
     /// Returns the last ticket that the node had given out when it last showed the depot's stock with a number of
     /// committed entries in `end_sequences`. Returns `None` if it has no record of such a read.
     fn find_last_read_ticket(&self, _end_sequences: RangeInclusive<u64>) -> Option<u64> {
@@ -118,9 +113,8 @@ impl PastEntry {
     }
 
     /// Omits what a return has taken from the stock of a departed receiver.
-    pub(super) fn without_receiver_movements(mut self, depot: NodeIndex) -> Self {
+    pub(super) fn remove_receiver_movements(&mut self, depot: NodeIndex) {
         self.movements.retain(|movement| movement.depot == depot || movement.kind != MovementKind::CountAdjustment);
-        self
     }
 
     /// Returns whether its node generated the entry.
@@ -168,14 +162,15 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
     ) -> Result<SearchEnd, PrepareError<H::Error>> {
         let (mut visited_count, mut date) = (0, self.ledger.date());
         let end_sequence = end_sequence.min(self.committed_ledger.get_next_sequence(self.depot));
-        let is_complete = self.history.visit_entries(end_sequence, &mut |entry| {
+        let is_complete = self.history.visit_entries(end_sequence, &mut |mut entry| {
             visited_count += 1;
+            entry.remove_receiver_movements(self.depot);
             // Officers may have set the date back since.
             date = date.min(entry.date);
             if visited_count > MAX_VISITED_ENTRIES {
                 ControlFlow::Break(())
             } else {
-                visit(PastEntry { date, ..entry }.without_receiver_movements(self.depot))
+                visit(PastEntry { date, ..entry })
             }
         });
         Ok(match is_complete.map_err(PrepareError::History)? {

@@ -8,6 +8,7 @@ mod earlier_counts;
 mod history;
 mod movement;
 mod pending_ids;
+mod queue;
 mod receiver;
 mod sheet;
 mod statements;
@@ -18,6 +19,7 @@ use std::collections::BTreeMap;
 use slotledger_crypto::NodeIndex;
 
 pub use self::history::{Acceptance, DepotHistory, PastEntry};
+pub use self::queue::QueuePreview;
 use crate::{
     EncodeError, EncodedEntry, Entry, EntryRequest, Ledger, Movement, MovementKind, OccurredOn, Question, Rejection,
     RequestError,
@@ -60,48 +62,35 @@ struct Preparation<'a, H: ?Sized> {
     /// The ledger after the queued entries, with rule version 4.
     ledger: Ledger,
     /// Oldest first, with their predicted sequence numbers and movements.
-    queued_entries: Vec<PastEntry>,
+    queued_entries: &'a [PastEntry],
+    queue: &'a QueuePreview,
     history: &'a H,
 }
 
-impl Ledger {
-    /// Returns the entry that `depot` must queue for `request` behind its `queued_entries`.
+impl QueuePreview {
+    /// Returns the entry that the depot must append to this queue for `request`.
     ///
     /// An entry that will be rejected for a reason that has nothing to do with counts is returned too.
     pub fn prepare_entry<H: DepotHistory + ?Sized>(
-        &self,
-        depot: NodeIndex,
-        queued_entries: &[EncodedEntry],
+        &mut self,
         request: &EntryRequest,
         history: &H,
     ) -> Result<EncodedEntry, PrepareError<H::Error>> {
-        let plain_entry = self.resolve_request(request)?;
+        let plain_entry = self.committed_ledger.resolve_request(request)?;
         let (entry, facts) = (plain_entry.decode(), request.get_stated_facts());
         let is_live = Timing::from_entry(&entry, &facts).occurred_on == OccurredOn::Now;
         if is_live && !matches!(entry, Entry::Return { .. }) {
             return Ok(plain_entry);
         }
-        let (state, movements) = self.create_executor().preview_entries(depot, queued_entries);
-        let next_ledger = self.replace_unhashed_state(state);
-        let has_earlier_rules = self.rule_version() < FACTS_RULE_VERSION;
+        let next_ledger = self.execute_entries().clone();
+        let Self { depot, ref committed_ledger, entries: ref queued_entries, .. } = *self;
+        let has_earlier_rules = committed_ledger.rule_version() < FACTS_RULE_VERSION;
         let ledger = match has_earlier_rules {
-            true => self.replace_unhashed_state(next_ledger.create_executor().preview_upgrade()),
+            true => next_ledger.replace_unhashed_state(next_ledger.create_executor().preview_upgrade()),
             false => next_ledger.clone(),
         };
-        let queued_entries = (self.get_next_sequence(depot)..).zip(queued_entries).zip(movements);
-        let queued_entries = Vec::from_iter(queued_entries.map(|((sequence, entry), movements)| {
-            PastEntry {
-                sequence,
-                date: self.date(),
-                acceptance: history.get_queued_acceptance((sequence - self.get_next_sequence(depot)) as usize),
-                has_effects: true,
-                entry: Some(entry.clone()),
-                movements,
-            }
-            .without_receiver_movements(depot)
-        }));
         let preparation =
-            Preparation { depot, request, entry, committed_ledger: self, ledger, queued_entries, history };
+            Preparation { depot, request, entry, committed_ledger, ledger, queued_entries, queue: self, history };
         let request = &*preparation.resolve_ticket_ids(request)?;
         let preparation = Preparation { request, ..preparation };
         let result = match preparation.entry {

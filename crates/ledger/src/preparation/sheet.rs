@@ -6,13 +6,6 @@ use super::{DepotHistory, PastEntry, Preparation, PrepareError, cut_off::Window}
 use crate::{AfterSequence, Date, Line, Rejection};
 
 impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
-    /// Returns the position before the committed or queued entry `sequence`, unless no entry precedes that.
-    pub(super) fn get_position_before(&self, sequence: u64) -> Option<AfterSequence> {
-        let entries = self.queued_entries.iter().filter(|entry| entry.sequence < sequence && !entry.is_system());
-        let checksums = entries.map(|entry| entry.acceptance.map_or(0, |acceptance| acceptance.checksum));
-        AfterSequence::new(sequence.min(self.committed_ledger.get_next_sequence(self.depot)), checksums)
-    }
-
     /// Reads the entries that follow `after_sequence`.
     pub(super) fn read_sheet_window(
         &self,

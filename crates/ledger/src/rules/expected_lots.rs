@@ -45,12 +45,11 @@ impl Ledger {
         (executor.execute_entry(entry), executor.movements)
     }
 
-    /// Checks that `entry`, after `depot`'s `queued_entries`, moves `expected_lots` instead of other dates of those lots.
+    /// Checks that `entry`, as `depot`'s next one, moves `expected_lots` instead of other dates of those lots.
     /// A node calls this before it admits an entry; the result of a block does not depend on it.
     pub fn check_expected_lots(
         &self,
         depot: NodeIndex,
-        queued_entries: &[EncodedEntry],
         entry: &EncodedEntry,
         expected_lots: &[ExpectedLot],
     ) -> Result<(), UnexpectedExpiry> {
@@ -65,9 +64,6 @@ impl Ledger {
         }
         let mut executor = self.create_executor();
         executor.start_batch(depot);
-        for queued_entry in queued_entries {
-            executor.execute_entry(queued_entry);
-        }
         let old_stocks = Vec::from_iter(expected_quantities.keys().map(|(item, lot)| executor.sum_by_date(*item, lot)));
         executor.execute_entry(entry);
         for (((item, lot), expected), old_stock) in expected_quantities.into_iter().zip(old_stocks) {

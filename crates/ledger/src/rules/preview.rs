@@ -14,14 +14,18 @@ pub(crate) struct Preview {
 
 impl Executor<'_> {
     /// Returns the state after `depot`'s `entries`, and the movements of each.
-    pub fn preview_entries(mut self, depot: NodeIndex, entries: &[EncodedEntry]) -> (State, Vec<Vec<Movement>>) {
+    pub fn preview_entries<'e>(
+        mut self,
+        depot: NodeIndex,
+        entries: impl Iterator<Item = &'e EncodedEntry>,
+    ) -> (State, Vec<Vec<Movement>>) {
         self.start_count_rules();
         self.start_batch(depot);
         let execute_entry = |entry| {
             self.execute_entry(entry);
             std::mem::take(&mut self.movements)
         };
-        let movements = entries.iter().map(execute_entry).collect();
+        let movements = entries.map(execute_entry).collect();
         self.transaction.put(depot, &self.depot_record);
         (self.commit_state(), movements)
     }

@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, create_lot_receive, create_reverse};
+use crate::valley::Valley;
 
 const MISTYPED_DATE: &str = "2028-02-01";
 const TRUE_DATE: &str = "2027-02-01";
@@ -108,9 +109,11 @@ fn request_is_refused_if_it_would_move_another_expiry_date_than_it_expects() {
     let create_write_off =
         |quantity: u64| fixture.resolve_request(create_request(json!({"kind": "write_off", "quantity": quantity})));
     let check_write_off = |queued_quantities: &[u64], quantity, date| {
-        let queued_entries = Vec::from_iter(queued_quantities.iter().copied().map(create_write_off));
+        let mut valley = Valley::from(Fixture { genesis: fixture.genesis.clone(), ledger: fixture.ledger.clone() });
+        queued_quantities.iter().for_each(|&quantity| valley.queue_entry(1, create_write_off(quantity)));
         let lot = serde_json::from_value(create_request(json!({"quantity": quantity, "expires_on": date}))).unwrap();
-        let result = fixture.ledger.check_expected_lots(1, &queued_entries, &create_write_off(quantity), &[lot]);
+        let result =
+            valley.create_queue(1).execute_entries().check_expected_lots(1, &create_write_off(quantity), &[lot]);
         result.map_err(|error| error.to_string())
     };
     assert_eq!(check_write_off(&[], 4, TRUE_DATE), Ok(()));

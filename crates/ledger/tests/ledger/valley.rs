@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
     Acceptance, AfterSequence, Batch, Block, DepotHistory, DepotWeight, EncodedEntry, Entry, Execution, Outcome,
-    PastEntry, PrepareError, Question,
+    PastEntry, PrepareError, Question, QueuePreview,
 };
 
 use crate::fixture::{DEPOT_COUNT, Fixture, create_reverse, create_transfer};
@@ -68,10 +68,6 @@ impl DepotHistory for Node {
             flow
         })?;
         Ok(is_stopped || !self.has_gap)
-    }
-
-    fn get_queued_acceptance(&self, index: usize) -> Option<Acceptance> {
-        self.queue.get(index).map(|&(_, acceptance)| acceptance)
     }
 
     fn find_last_read_ticket(&self, end_sequences: RangeInclusive<u64>) -> Option<u64> {
@@ -172,11 +168,19 @@ impl Valley {
         }
     }
 
+    /// Executes the entries one by one, as a node does that admits each of them.
+    pub fn create_queue(&self, depot: NodeIndex) -> QueuePreview {
+        let mut queue = QueuePreview::new(&self.fixture.ledger, depot);
+        for (entry, acceptance) in &self.nodes[usize::from(depot)].queue {
+            queue.execute_entries();
+            queue.push_entry(entry.clone(), *acceptance);
+        }
+        queue
+    }
+
     pub fn prepare_entry(&self, depot: NodeIndex, request: &Value) -> Result<EncodedEntry, PrepareError<Infallible>> {
-        let node = &self.nodes[usize::from(depot)];
-        let queued_entries = Vec::from_iter(node.queue.iter().map(|(entry, _)| entry.clone()));
         let request = serde_json::from_value(request.clone()).unwrap();
-        self.fixture.ledger.prepare_entry(depot, &queued_entries, &request, node)
+        self.create_queue(depot).prepare_entry(&request, &self.nodes[usize::from(depot)])
     }
 
     pub fn queue_entry(&mut self, depot: NodeIndex, entry: EncodedEntry) {

@@ -10,7 +10,7 @@ use slotledger_crypto::{Aggregate, LinkKey, NodeIndex, NodeSet, Scheme, SecretKe
 use slotledger_ledger::{
     Batch, Block, Catalog, Certificate, CertifiedBlock, Committee, DepotWeight, EncodedEntry, Entry, EntryRequest,
     Execution, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, PastEntry, Proposal, ProvenKey,
-    Registration, get_finalize_message,
+    QueuePreview, Registration, get_finalize_message,
 };
 use slotledger_records::archive::ArchiveWriter;
 
@@ -89,7 +89,7 @@ impl<W: Write> Chain<W> {
     /// As [`Chain::apply_request`] at depot 0, but prepares the entry from `history`, as a node does.
     pub fn apply_prepared_request(&mut self, request: Value) -> u64 {
         let (request, history) = (serde_json::from_value(request).unwrap(), self.history.as_ref().unwrap());
-        let entry = self.ledger().prepare_entry(0, &[], &request, &history[..]).unwrap();
+        let entry = QueuePreview::new(self.ledger(), 0).prepare_entry(&request, &history[..]).unwrap();
         assert_eq!(self.ledger().predict_outcome(0, &entry).rejection(), None);
         self.append_entries(vec![(0, entry)], true);
         self.ledger().get_next_sequence(0) - 1

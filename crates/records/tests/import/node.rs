@@ -7,7 +7,7 @@ use serde_json::Value;
 use slotledger_crypto::SecretKey;
 use slotledger_ledger::{
     Batch, Block, Catalog, Date, EncodedEntry, Entry, EntryKind, EntryRequest, Genesis, GenesisParameters, Ledger,
-    PastEntry, PrepareError, ProvenKey, Question,
+    PastEntry, PrepareError, ProvenKey, Question, QueuePreview,
 };
 use slotledger_records::import::{
     Answers, Content, DepotState, ImportNote, ImportOptions, Messages, Plan, PlanInput, Prediction, RowSource,
@@ -64,7 +64,7 @@ impl State {
     }
 
     fn submit_request(&mut self, request: &EntryRequest) -> Prediction {
-        match self.ledger.prepare_entry(0, &[], request, &self.history[..]) {
+        match QueuePreview::new(&self.ledger, 0).prepare_entry(request, &self.history[..]) {
             Ok(entry) => self.execute_entry(0, entry),
             Err(PrepareError::Question(question)) => Prediction::Question(question),
             Err(PrepareError::Refused(rejection)) => Prediction::Refused(rejection.describe(self.ledger.catalog())),

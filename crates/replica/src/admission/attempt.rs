@@ -2,12 +2,11 @@
 
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{DistinctFrom, RepetitionCheck, Role};
-use slotledger_ledger::{EncodedEntry, EntryRequest, Ledger, PastEntry};
+use slotledger_ledger::{EntryRequest, Ledger, PastEntry};
 
 use super::StockReads;
 use crate::calendar::{DateAnswer, HostClock};
 use crate::records::RunningTime;
-use crate::records::Submission;
 use crate::refusal::Refusal;
 use crate::view::View;
 
@@ -98,30 +97,15 @@ pub(super) struct Context<'a, S> {
     pub depot: NodeIndex,
     /// The ledger of `view`, or in a series its copy after the entries that precede the draft.
     pub ledger: &'a Ledger,
-    /// The submissions whose entries will execute after `ledger` and before the draft.
-    pub queued_submissions: &'a [Submission],
-    /// The entries that have led from the ledger of `view` to `ledger`, oldest first.
-    pub series_entries: &'a [PastEntry],
+    /// The entries that have led from the ledger of `view` to `ledger`, oldest first. It is `None` outside a series.
+    pub series_entries: Option<&'a [PastEntry]>,
     pub stock_reads: Option<&'a StockReads>,
     pub clock: HostClock,
 }
 
 impl<'a, S> Context<'a, S> {
-    /// Returns the context of a draft that follows `queued_submissions`.
-    pub fn new(view: &'a View, store: &'a S, queued_submissions: &'a [Submission], clock: HostClock) -> Self {
-        Self {
-            view,
-            store,
-            depot: view.depot,
-            ledger: &view.ledger,
-            queued_submissions,
-            series_entries: &[],
-            stock_reads: None,
-            clock,
-        }
-    }
-
-    pub fn list_queued_entries(&self) -> Vec<EncodedEntry> {
-        self.queued_submissions.iter().map(|submission| submission.entry.clone()).collect()
+    /// Returns the context of a draft that follows the node's queue.
+    pub fn new(view: &'a View, store: &'a S, clock: HostClock) -> Self {
+        Self { view, store, depot: view.depot, ledger: &view.ledger, series_entries: None, stock_reads: None, clock }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::{ControlFlow, RangeInclusive};
 
-use slotledger_ledger::{Acceptance, DepotHistory, EncodedEntry, PastEntry, PrepareError};
+use slotledger_ledger::{DepotHistory, EncodedEntry, PastEntry, PrepareError, QueuePreview};
 
 use super::attempt::{Context, Draft};
 use super::counted_ids;
@@ -10,21 +10,32 @@ use crate::queue::SubmissionQueue;
 use crate::refusal::{AdmissionError, Refusal};
 use crate::store::Store;
 
-/// Returns the entry of `draft`, unless its order against a committed or queued count needs an answer.
+/// Returns the entry of `draft` with its submitter, unless its order against a committed or queued count needs an answer,
+/// or it would move other lots than it expects.
 pub(super) fn prepare_entry<S: Store>(
     context: &Context<S>,
-    queue: &SubmissionQueue,
-    Draft { request, counted_ids, .. }: &Draft,
+    queue: &mut SubmissionQueue,
+    Draft { request, counted_ids, submitted_by, .. }: &Draft,
 ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
-    let Context { depot, ledger, .. } = *context;
+    let Context { view, store, depot, ledger, .. } = *context;
     let sequences = counted_ids::list_sequences(context, queue, counted_ids)?;
     let request = &counted_ids::add_sequences(request, &sequences);
-    ledger.prepare_entry(depot, &context.list_queued_entries(), request, context).map_err(|error| match error {
+    let preview = match context.series_entries {
+        Some(_) => &mut QueuePreview::new(ledger, depot),
+        None => queue.get_preview(view, store).map_err(AdmissionError::Store)?,
+    };
+    let entry = preview.prepare_entry(request, context).map_err(|error| match error {
         PrepareError::Request(error) => error.into(),
         PrepareError::Question(question) => Refusal::Question(question).into(),
         PrepareError::Refused(rejection) => Refusal::Contradiction(rejection.describe(ledger.catalog())).into(),
         PrepareError::History(error) => AdmissionError::Store(error),
-    })
+    })?;
+    let entry = ledger.attribute_entry(depot, &entry, submitted_by);
+    if let Some(expected_lots) = &request.expected_lots {
+        (preview.execute_entries().check_expected_lots(depot, &entry, expected_lots))
+            .map_err(|error| Refusal::Contradiction(error.to_string()))?;
+    }
+    Ok(entry)
 }
 
 /// The stored entries, followed by those of a series.
@@ -36,16 +47,12 @@ impl<S: Store> DepotHistory for Context<'_, S> {
         end_sequence: u64,
         visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
     ) -> Result<bool, S::Error> {
-        let entries = self.series_entries.iter().rev().filter(|entry| entry.sequence < end_sequence);
+        let series_entries = self.series_entries.unwrap_or_default();
+        let entries = series_entries.iter().rev().filter(|entry| entry.sequence < end_sequence);
         if entries.cloned().try_for_each(&mut *visit).is_break() {
             return Ok(true);
         }
-        self.store
-            .visit_entries(self.series_entries.first().map_or(end_sequence, |it| it.sequence.min(end_sequence)), visit)
-    }
-
-    fn get_queued_acceptance(&self, index: usize) -> Option<Acceptance> {
-        Some(self.queued_submissions.get(index)?.get_acceptance())
+        self.store.visit_entries(series_entries.first().map_or(end_sequence, |it| it.sequence.min(end_sequence)), visit)
     }
 
     fn find_last_read_ticket(&self, end_sequences: RangeInclusive<u64>) -> Option<u64> {

@@ -79,15 +79,14 @@ impl Replica {
         }
         // A question or a refusal from an outdated state could be wrong.
         check_view(view)?;
-        let queued_submissions = &self.queue.list_queued_submissions(store).map_err(AdmissionError::Store)?;
         let entry = match lost_try_height.filter(|_| may_be_retry) {
             Some(_) if is_unknown => ledger.attribute_entry(depot, &content, &draft.submitted_by),
             Some(height) => return Err(Refusal::MayBeRetry(height).into()),
-            None => self.prepare_entry(&Context::new(view, store, queued_submissions, clock), draft)?,
+            None => self.prepare_entry(&Context::new(view, store, clock), draft)?,
         };
         let created_unix_ms = draft.repetition.as_ref().map(|repetition| repetition.check.created_unix_ms);
         let first_pending_sequence = ledger.get_next_sequence(depot);
-        let sequence = first_pending_sequence + queued_submissions.iter().filter(|it| it.id.is_some()).count() as u64;
+        let sequence = self.queue.get_preview(view, store).map_err(AdmissionError::Store)?.get_next_client_sequence();
         let accepted_at = Some(AcceptedAt { first_pending_sequence, sequence, date: ledger.date() });
         let new_submission = NewSubmission {
             id: Some(id.clone()),
@@ -114,16 +113,14 @@ impl Replica {
         draft: &Draft,
         clock: HostClock,
     ) -> Result<(Outcome, Vec<Movement>), AdmissionError<S::Error>> {
-        let queued_submissions = &self.queue.list_queued_submissions(store).map_err(AdmissionError::Store)?;
-        let entry = self.prepare_entry(&Context::new(view, store, queued_submissions, clock), draft)?;
-        Ok(Series::new(view, queued_submissions).ledger().predict_movements(view.depot, &entry))
+        let entry = self.prepare_entry(&Context::new(view, store, clock), draft)?;
+        let preview = self.queue.get_preview(view, store).map_err(AdmissionError::Store)?;
+        Ok(preview.execute_entries().predict_movements(view.depot, &entry))
     }
 
     /// Returns the position after the depot's committed and pending entries, unless it has none.
-    pub fn get_after_sequence<S: Store>(&self, view: &View, store: &S) -> Result<Option<AfterSequence>, S::Error> {
-        let submissions = self.queue.list_queued_submissions(store)?;
-        let checksums = submissions.iter().filter(|it| it.id.is_some()).map(|it| it.get_acceptance().checksum);
-        Ok(AfterSequence::new(view.ledger.get_next_sequence(view.depot), checksums))
+    pub fn get_after_sequence<S: Store>(&mut self, view: &View, store: &S) -> Result<Option<AfterSequence>, S::Error> {
+        Ok(self.queue.get_preview(view, store)?.get_position_before(u64::MAX))
     }
 
     /// Records that a client reads the depot's stock in `ledger`, which lacks the pending entries. `view` must be current.
@@ -159,8 +156,8 @@ impl Replica {
         draft.check_permission()?;
         let context = Context {
             ledger: series.ledger(),
-            series_entries: series.entries(),
-            ..Context::new(view, store, &[], clock)
+            series_entries: Some(series.entries()),
+            ..Context::new(view, store, clock)
         };
         let entry = self.prepare_entry(&context, draft)?;
         Ok(series.append_entry(entry)?)
@@ -187,11 +184,7 @@ impl Replica {
             self.calendar.check_entry(&view.ledger, depot, &content, date_answer, clock)?;
         }
         let context = &Context { stock_reads: Some(&self.stock_reads), ..*context };
-        let entry =
-            ledger.attribute_entry(depot, &counts::prepare_entry(context, &self.queue, draft)?, &draft.submitted_by);
-        let expected_lots = draft.request.expected_lots.as_deref().unwrap_or_default();
-        (ledger.check_expected_lots(depot, &context.list_queued_entries(), &entry, expected_lots))
-            .map_err(|error| Refusal::Contradiction(error.to_string()))?;
+        let entry = counts::prepare_entry(context, &mut self.queue, draft)?;
         if ledger.is_submitter_omitted(&entry, &draft.submitted_by) {
             return Err(Refusal::NoRoomForSubmitter(entry.as_bytes().len(), draft.submitted_by.clone()).into());
         }

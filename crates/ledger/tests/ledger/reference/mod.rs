@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use slotledger_ledger::{
     Batch, Block, Card, CardStatus, Entry, EntryKind, Execution, GenesisParameters, LotView, MovementKind, Operation,
-    Proposal, Registration,
+    Proposal, QueuePreview, Registration,
 };
 use strum::{VariantArray, VariantNames};
 
@@ -147,7 +147,7 @@ impl Comparison {
         request.ignore_later_counts =
             !entry.get_lines().is_empty() || matches!(entry, Entry::Reverse { .. } | Entry::Return { .. });
         request.has_unbooked_documents = (request.kind == EntryKind::Count).then_some(false);
-        let encoded_entry = match self.fixture.ledger.prepare_entry(depot, &[], &request, &[][..]) {
+        let encoded_entry = match QueuePreview::new(&self.fixture.ledger, depot).prepare_entry(&request, &[][..]) {
             Ok(entry) => entry,
             Err(_) if entry.is_system() => entry.encode().unwrap(),
             Err(_) => self.fixture.ledger.resolve_request(&request).unwrap(),
