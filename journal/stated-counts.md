@@ -63,7 +63,6 @@ at admission, so the deleted checks would not have helped.
 
 ## Limits
 
-- `book_quantity` cannot show that an entry was pending when the figure was read and committed before the count was submitted.
 - A count keeps 16 ranges of the entries between its cut-off and itself that it has seen. Beyond that, a reversal may ask where it need not.
 - A node without its history cannot tell whether an entry was booked between the `book_quantity` of an earlier version's count and that count, so the question about its reversal includes that case.
-- If a departed receiver has counted a load, nobody can return it until that depot resumes.
+- `sheets-and-pending-entries.md` has the later changes for pending entries and departed receivers.
