@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use slotledger_consensus::Node;
 use slotledger_consensus::batch::OfferedBatch;
 use slotledger_consensus::leader::{Context as LeaderContext, LeaderPolicy};
-use slotledger_consensus::schedule::{Duty, Window};
+use slotledger_consensus::schedule::Window;
 use slotledger_consensus::timing::{LEAD_US, MAX_BODY_BYTES};
 use slotledger_consensus::wire::{Frame, Plan, Proposal};
 use slotledger_core_api::{Core, JobResult};
@@ -74,7 +74,7 @@ impl Adversary {
         let time = node.link().to_grid(now).unwrap_or_default();
         if let Some(schedule) = node.schedule().filter(|schedule| self.plan_start != Some(schedule.start)) {
             let is_own =
-                |window: &&Window| window.sender == index && window.duty != Duty::Open && !window.is_owner_window();
+                |window: &&Window| window.sender == index && !window.duty.is_shared() && !window.is_owner_window();
             self.unused_windows = schedule.windows.iter().filter(is_own).copied().collect();
             self.plan_start = Some(schedule.start);
         }
@@ -198,6 +198,12 @@ impl LeaderPolicy for HostilePolicy {
 
     fn edit_plan(&mut self, context: &LeaderContext, plan: &mut Plan) {
         self.call_tactics(|tactic, coalition| tactic.edit_plan(context, coalition, plan));
+    }
+
+    fn allows_inline_proposal(&mut self) -> bool {
+        let mut is_allowed = self.0.strong_count() == 0;
+        self.call_tactics(|tactic, _| is_allowed |= tactic.needs_inline_proposal());
+        is_allowed
     }
 
     fn allows_release(&mut self, context: &LeaderContext) -> bool {

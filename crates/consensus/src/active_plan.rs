@@ -49,7 +49,7 @@ pub struct ActivePlan {
 
 /// Returns the lent windows of node `index` in `schedule`. It picks its open windows at random.
 fn list_own_windows(schedule: &Schedule, index: NodeIndex, rng: &mut impl Rng) -> Vec<Window> {
-    let is_own = |window: &&Window| window.sender == index && window.duty != Duty::Open && !window.is_owner_window();
+    let is_own = |window: &&Window| window.sender == index && !window.duty.is_shared() && !window.is_owner_window();
     let mut windows: Vec<_> = schedule.windows.iter().filter(is_own).copied().collect();
     if schedule.get_invitees().contains(index) {
         let open_windows = schedule.windows.iter().filter(|window| window.duty == Duty::Open);
@@ -161,6 +161,18 @@ impl ActivePlan {
     /// Returns the number of this node's open windows that are still to come.
     pub fn count_own_open_windows(&self) -> usize {
         self.own_windows.iter().filter(|window| window.duty == Duty::Open).count()
+    }
+
+    /// Picks `count` of the contention windows from `min_start` on for this node.
+    pub fn pick_contention_windows(&mut self, count: usize, min_start: GridTime, rng: &mut impl Rng) {
+        let is_usable = |window: &&Window| matches!(window.duty, Duty::Contention(_)) && window.start >= min_start;
+        self.own_windows.extend(self.schedule.windows.iter().filter(is_usable).choose_multiple(rng, count));
+        self.own_windows.make_contiguous().sort_by_key(|window| window.start);
+    }
+
+    /// Returns whether this node has a contention window that is still to come.
+    pub fn is_contending(&self) -> bool {
+        self.own_windows.iter().any(|window| matches!(window.duty, Duty::Contention(_)))
     }
 
     /// Returns whether many nodes were heard to answer this plan or its leader's earlier ones.

@@ -311,8 +311,10 @@ fn working_transmitter_is_never_reported_unheard() {
 fn measure_sparse_restart_s(node_count: NodeIndex, seed: u64) -> Option<i64> {
     let nodes = Vec::from_iter(0..node_count);
     let (members, others) = nodes.split_at(4);
+    // The suspension must commit first, which takes 300 nodes about 55 s from a cold start.
+    let crash_s = if node_count > 150 { 100 } else { 60 };
     let faults =
-        vec![create_fault(FaultKind::Crash, others, 60, 999), create_fault(FaultKind::Crash, members, 200, 205)];
+        vec![create_fault(FaultKind::Crash, others, crash_s, 999), create_fault(FaultKind::Crash, members, 200, 205)];
     let scenario = create_quiet_scenario(node_count.into(), 999, faults);
     let mut simulation = start_simulation(&scenario, 0, seed);
     play_changes(&mut simulation, &[Change::SuspendRange(4, node_count - 1)], 0, 199);

@@ -44,8 +44,9 @@ impl Forwarder {
         rng: &mut impl Rng,
     ) -> Vec<(u16, Vec<u8>)> {
         let is_missing = |index: u16| {
+            // A contention window may follow the list.
             let get_bit =
-                |bitmap: &Vec<u8>| bitmap.get(usize::from(index) / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1);
+                |bitmap: &Vec<u8>| bitmap.get(usize::from(index) / 8).is_none_or(|byte| byte >> (index % 8) & 1 == 1);
             self.missing_bitmap.as_ref().is_none_or(get_bit)
         };
         let mut chunks: Vec<_> =

@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use slotledger_core_api::StepKind;
-use slotledger_crypto::{Digest, NodeSet};
+use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 
 use super::context::Context;
 use super::coverage::Coverage;
@@ -21,11 +21,19 @@ use crate::election::pace::Pace;
 use crate::timing::{SLOT_US, Slot};
 use crate::voting::ballot::Subject;
 use crate::wire::{
-    Backbone, ConfirmationRequest, Motion, ObjectKind, Objection, Progress, Proposal, Transfer, VOTE_BYTES, encode,
+    Backbone, ConfirmationRequest, InlineProposal, Motion, ObjectKind, Objection, Progress, Proposal, Transfer,
+    VOTE_BYTES, Votes, encode,
 };
 
 /// The most plans that ask for confirmations once a poll has its quorum.
 const MAX_CONFIRMATION_PASS_COUNT: usize = 3;
+/// The largest proposal that travels inside its plan.
+const MAX_INLINE_BYTES: usize = 1500;
+/// On a clean channel, an offline node has a status window in one of this many polls. It also has its owner window.
+const OFFLINE_STATUS_PERIOD: Slot = 5;
+/// The voters form this many classes by their request rate, of at least this size. Each class costs a set in the plan.
+const VOTER_CLASS_COUNT: usize = 3;
+const MIN_CLASS_SIZE: usize = 12;
 pub(super) const OPEN_WINDOW_COUNT: u8 = 16;
 
 impl Leader {
@@ -75,7 +83,21 @@ impl Leader {
             if needs_certificate {
                 planner.add_certificate();
             }
-            planner.add_proposal(transfer, poll.source_count);
+            // A repeated certificate must precede the proposal.
+            poll.is_inline = object.len() <= MAX_INLINE_BYTES
+                && !needs_certificate
+                && planner.backbone.is_none()
+                && (context.leadership.is_certified() || context.is_handover())
+                && self.reach.is_clean(context)
+                && policy.allows_inline_proposal();
+            if poll.is_inline {
+                // A laggard may lack the published certificate.
+                let has_laggard = !context.filter_by_progress(Progress::is_lagging).is_empty();
+                let published_votes = self.published_votes.filter(|_| !has_laggard).map(Votes);
+                planner.add_inline_proposal(InlineProposal::new(&object, transfer.symbol_bytes, published_votes));
+            } else {
+                planner.add_proposal(transfer, poll.source_count);
+            }
             self.add_first_pass(context, poll, depot_count, &mut planner);
         }
         (self.is_polling, self.poll) = (poll.is_some(), poll);
@@ -106,9 +128,6 @@ impl Leader {
         let uses_owner_windows = !context.are_owners_busy
             && self.round_slots < timing.get_entry_timeout_slots()
             && (context.leadership.is_certified() || context.is_handover());
-        let busy_rate =
-            context.get_followers().iter().map(|node| context.peers[node].demand.request_rate()).sum::<f32>()
-                / timing.node_count() as f32;
         let symbol_count = usize::from(poll.transfer.leader_count + poll.transfer.relay_count);
         let proposal_us =
             symbol_count as i64 * SLOT_US / timing.count_lent_windows(poll.transfer.symbol_bytes.into()) as i64;
@@ -117,9 +136,13 @@ impl Leader {
         let owners = (first_slot..).take(slot_count).filter_map(context.find_free_owner).collect();
         let voters = poll.select_voters(context, self.reach.yield_rate, owners, &mut self.rng);
         // Busy depots vote last, so that their requests are recent.
-        let busy_voters = context.peers.filter_nodes(voters, |peer| peer.demand.request_rate() > busy_rate);
-        planner.add_votes(voters.difference(&busy_voters), uses_owner_windows);
-        planner.add_votes(busy_voters, uses_owner_windows);
+        let mut ranked_voters = Vec::from_iter(voters.iter());
+        let get_rate = |node: &NodeIndex| context.peers[*node].demand.request_rate();
+        ranked_voters.sort_by(|left, right| get_rate(left).total_cmp(&get_rate(right)));
+        let class_size = voters.len().div_ceil(VOTER_CLASS_COUNT).max(MIN_CLASS_SIZE);
+        for class in ranked_voters.chunks(class_size) {
+            planner.add_votes(class.iter().copied().collect(), uses_owner_windows);
+        }
         if self.reach.has_common_loss(context) {
             // Each of these votes that is lost costs a confirmation in a further pass.
             planner.add_votes(poll.required.intersection(&voters), false);
@@ -129,8 +152,9 @@ impl Leader {
         let window_count = if self.are_open_windows_used(context) { OPEN_WINDOW_COUNT } else { probes_open_window };
         planner.add_open_windows(context.get_unheard_followers(), window_count);
         let online = context.get_online_followers();
+        let period = if self.reach.is_clean(context) { OFFLINE_STATUS_PERIOD } else { 2 };
         let is_asked =
-            |&node: &u16| online.contains(node) || (Slot::from(node) + context.start.slot()).is_multiple_of(2);
+            |&node: &u16| online.contains(node) || (Slot::from(node) + context.start.slot()).is_multiple_of(period);
         let reporters = context.get_followers().iter().filter(is_asked).collect();
         let request_count =
             if context.leadership.is_certified() { depot_count.max(20) } else { timing.node_count() / 2 };

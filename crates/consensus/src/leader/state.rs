@@ -1,5 +1,7 @@
 //! The state of a leader, and the frames that update it.
 
+use std::collections::BTreeSet;
+
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use slotledger_core_api::StepKind;
@@ -16,6 +18,7 @@ use super::serving::Server;
 use crate::batch::{ChunkSpec, OfferedBatch, PairKey};
 use crate::chain::AttestedBlock;
 use crate::dissemination::erasure::Encoder;
+use crate::mempool::pair_keys::PairKeys;
 use crate::peers::Peers;
 use crate::schedule::{Duty, Schedule};
 use crate::timing::Slot;
@@ -40,7 +43,11 @@ pub(crate) struct Leader {
     pub(super) poll_base: (Digest, u64),
     /// The number of votes in the certificate of `poll` that a plan has published.
     pub(super) published_count: usize,
+    /// The certificate of the last plan that had one.
+    pub(super) published_votes: Option<Aggregate>,
     pub(super) collector: Collector,
+    /// The chunks of the current plan's contention windows that have arrived.
+    pub(super) contended_indexes: BTreeSet<usize>,
     pub(super) proposer: Proposer,
     pub(super) server: Server,
     pub(super) reach: Reach,
@@ -85,7 +92,9 @@ impl Leader {
             is_polling: false,
             poll_base: Default::default(),
             published_count: 0,
+            published_votes: None,
             collector: Collector::new(peers),
+            contended_indexes: BTreeSet::new(),
             proposer: Proposer::new(era),
             server: Server::new(),
             reach: Reach::new(peers.channel().yield_rate()),
@@ -119,11 +128,21 @@ impl Leader {
         self.published_count = 0;
     }
 
-    /// Returns whether relays should send `chunk`.
-    pub fn is_missing(&self, chunk: &ChunkSpec) -> bool {
-        match chunk.is_confirmation {
-            true => self.poll.as_ref().is_some_and(|poll| poll.confirmer.is_missing(chunk.depot)),
-            false => self.collector.is_missing(chunk),
+    /// Returns whether relays should send the chunk with `index` in `schedule`.
+    pub fn is_missing(&self, schedule: &Schedule, index: usize) -> bool {
+        match schedule.chunks.get(index) {
+            Some(chunk) if chunk.is_confirmation => {
+                self.poll.as_ref().is_some_and(|poll| poll.confirmer.is_missing(chunk.depot))
+            }
+            Some(chunk) => self.collector.is_missing(chunk),
+            None => !self.contended_indexes.contains(&index),
+        }
+    }
+
+    /// Adds a copy of the chunk with `index`, which belongs to a contention window.
+    pub fn add_contended_chunk(&mut self, index: u16, data: &[u8], pair_keys: &PairKeys) {
+        if self.collector.add_contended_chunk(data, pair_keys) {
+            self.contended_indexes.insert(index.into());
         }
     }
 
@@ -170,7 +189,8 @@ impl Leader {
     /// Records the end of `schedule` and the verified `sum` of its votes. Returns the poll's certificate, if it grew.
     pub fn finish_plan(&mut self, context: &Context, schedule: &Schedule, sum: Option<Aggregate>) -> Option<Aggregate> {
         let own_windows =
-            schedule.windows.iter().filter(|window| window.sender == context.index && window.duty != Duty::Open);
+            schedule.windows.iter().filter(|window| window.sender == context.index && !window.duty.is_shared());
+        self.contended_indexes.clear();
         self.airtime_us += own_windows.map(|window| context.timing.get_window_us(window.body_bytes)).sum::<i64>();
         let poll = self.poll.as_mut().filter(|_| self.is_polling)?;
         let Some(sum) = sum else { return poll.get_certificate() };

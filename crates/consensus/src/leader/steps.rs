@@ -7,7 +7,7 @@ use super::backbone::{count_plan_symbols, create_backbone_section};
 use super::context::Context;
 use super::coverage::{Coverage, find_audience};
 use super::idle::{get_renewal_slots, list_pauses_us};
-use super::planner::Planner;
+use super::planner::{INLINE_SPARE_COUNT, Planner};
 use super::policy::LeaderPolicy;
 use super::poll::Poll;
 use super::polling::OPEN_WINDOW_COUNT;
@@ -42,6 +42,7 @@ impl Leader {
             false => self.find_unpublished_certificate(),
         };
         self.published_count = certificate.map_or(self.published_count, |votes| votes.signers.len());
+        self.published_votes = certificate.or(self.published_votes);
         step.plan = Plan {
             leader: context.index,
             node_count: context.timing.node_count() as u16,
@@ -86,6 +87,9 @@ impl Leader {
                 },
             context.timing,
         );
+        if step.plan.find_inline_proposal().is_some() {
+            step.plan.transfer.leader_count += INLINE_SPARE_COUNT;
+        }
         if self.reach.has_common_loss(context) {
             step.plan.transfer = add_common_loss_margin(step.plan.transfer, plan_bytes, PLAN_FAILURE_RATE);
         }
@@ -182,7 +186,9 @@ impl Leader {
         let grants = parent.and_then(|parent| self.select_grants(context, parent, &planner));
         let confirmations = self.request_confirmations(context, polled.filter(|_| is_first_retry).unwrap_or_default());
         let has_grants = grants.as_ref().is_some_and(|grants| !grants.depots.is_empty());
-        planner.add_batches(Grants { confirmations, copy_count: 1, ..grants.unwrap_or_default() }, self.pass_count > 0);
+        let has_contention = grants.as_ref().is_some_and(|grants| self.allows_contention(context, grants));
+        let grants = Grants { confirmations, copy_count: 1, ..grants.unwrap_or_default() };
+        planner.add_batches(grants, self.pass_count > 0, has_contention);
         if has_grants && polled.is_none() && self.are_open_windows_used(context) {
             planner.add_open_windows(self.collector.get_unreached_depots(context), OPEN_WINDOW_COUNT / 2);
         }

@@ -9,7 +9,7 @@ use slotledger_row_codec::RowModel;
 
 use super::pair_keys::PairKeys;
 use super::queue::Mempool;
-use crate::batch::{Envelope, OfferedBatch};
+use crate::batch::{CONTENTION_ROW_BYTES, Envelope, OfferedBatch};
 use crate::chain::{Candidate, Chain};
 use crate::schedule::Schedule;
 use crate::signer::Signer;
@@ -110,11 +110,19 @@ pub struct Sealer {
 }
 
 impl Sealer {
-    /// Returns the job that seals the batch that `plan` grants to this depot, unless that batch is known.
-    pub fn prepare_batch(&mut self, context: &SealContext, plan: &Plan) -> Option<impl FnOnce() -> Sealed + use<>> {
+    /// Returns the job that seals the batch that `plan` grants to this depot, or a small one if the depot
+    /// `is_contending`, unless that batch is known.
+    pub fn prepare_batch(
+        &mut self,
+        context: &SealContext,
+        plan: &Plan,
+        is_contending: bool,
+    ) -> Option<impl FnOnce() -> Sealed + use<>> {
         let (index, committed, view) = (context.signer.index, context.chain.ledger(), context.chain.view());
-        let grants = plan.find_grants().filter(|grants| grants.depots.contains(index))?;
-        let (_, &size) = grants.depots.iter().zip(&grants.sizes).find(|(depot, _)| *depot == index)?;
+        let grants = plan.find_grants()?;
+        let granted_size = grants.depots.iter().zip(&grants.sizes).find(|(depot, _)| *depot == index);
+        let contended_size = is_contending.then(|| SizeClass::round_up(CONTENTION_ROW_BYTES));
+        let size = granted_size.map(|(_, &size)| size).or(contended_size)?;
         let parent =
             view.find_ledger(&grants.parent).and_then(|parent| Some((parent, view.get_model(parent.height() + 1)?)));
         let (is_signed, follows_parent) = (grants.signers.contains(index), parent.is_some());
@@ -202,6 +210,14 @@ impl Sealer {
         let bytes = self.batch.as_ref().filter(|(key, _)| is_current(key))?.1.as_ref()?;
         let data = bytes.get(chunk.range.start..chunk.range.end.min(bytes.len()))?;
         (!data.is_empty()).then(|| data.to_vec())
+    }
+
+    /// Returns the chunk of this `depot` for a contention window of `plan`.
+    pub fn get_contended_chunk(&self, plan: &Plan, depot: NodeIndex) -> Option<Vec<u8>> {
+        let parent = plan.find_grants()?.parent;
+        let is_current = |key: &BatchKey| (key.leader, key.parent) == (plan.leader, parent) && !key.is_empty;
+        let bytes = self.batch.as_ref().filter(|(key, _)| is_current(key))?.1.as_ref()?;
+        Some([&[depot as u8], &bytes[..]].concat())
     }
 
     /// Returns the signed unscheduled batch, if it follows `parent`.

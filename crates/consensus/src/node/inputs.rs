@@ -72,7 +72,13 @@ impl Core for Node {
             Computed::Plan(plan, request_time) => {
                 self.host_speed.record_verification(self.now - request_time);
                 if let Some((plan, start, object)) = plan {
+                    // A laggard keeps the proposal even if it does not follow the plan.
+                    let proposal = self.expand_inline_proposal(&plan);
+                    self.grid.published_votes = plan.certificate.or(self.grid.published_votes);
                     self.handle_plan(*plan, start, object);
+                    if let Some(proposal) = proposal.map(|proposal| self.dissemination.insert_object(proposal)) {
+                        self.handle_proposal(&proposal);
+                    }
                 }
             }
             Computed::Ballot(result, request_time) => self.open_ballot(result, request_time),

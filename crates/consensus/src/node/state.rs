@@ -39,7 +39,7 @@ use crate::voting::proposals::Proposals;
 use crate::voting::stored_state::VotingState;
 use crate::voting::vote_log::VoteLog;
 use crate::voting::vote_record::VoteRecorder;
-use crate::wire::Grants;
+use crate::wire::{Grants, Votes};
 
 /// The state that refers to times on one grid, and means nothing on another.
 pub(super) struct GridState {
@@ -61,6 +61,8 @@ pub(super) struct GridState {
     pub(super) grants: Option<Grants>,
     /// Whether the leader's service is judged only once the current plan's proposal has arrived.
     pub(super) is_review_deferred: bool,
+    /// The unverified certificate of the latest plan that had one.
+    pub(super) published_votes: Option<Votes>,
 }
 
 impl GridState {
@@ -78,6 +80,7 @@ impl GridState {
             gateways: NodeSet::new(),
             grants: None,
             is_review_deferred: false,
+            published_votes: None,
         }
     }
 }

@@ -12,6 +12,7 @@ mod harness;
 mod liveness;
 mod persistence;
 mod proofs;
+mod short_rounds;
 mod upgrade;
 mod vote_record;
 mod voting;

@@ -1,0 +1,86 @@
+//! Abuses of the mechanisms that shorten a round on a clean channel.
+
+use slotledger_consensus::batch::{CONTENTION_ROW_BYTES, Envelope, PAIR_KEY_DOMAIN};
+use slotledger_consensus::schedule::{Duty, Window};
+use slotledger_consensus::wire::{Frame, Plan, Section, SizeClass};
+use slotledger_link::GridTime;
+
+use super::entries::create_receipt;
+use super::{Abstain, Coalition, Context, LeaderContext, NODES_PER_ECLIPSED_DEPOT, Tactic, Turn};
+
+/// Requests nothing, and fills the contention windows. Each gets one member's valid batch, which collides with an honest
+/// one. The members take turns to withhold the vote that authenticates such a batch.
+#[derive(Default)]
+pub struct FillContention {
+    plan_start: Option<GridTime>,
+}
+
+impl FillContention {
+    const REPUDIATION_PERIOD_BLOCKS: usize = 8;
+
+    /// Returns this node's window in the current plan, and its chunk.
+    fn create_turn(context: &Context) -> Option<Turn> {
+        let (schedule, view) = (context.node.schedule()?, context.node.chain().view());
+        let parent = view.find_ledger(&schedule.plan.find_grants()?.parent)?;
+        let rank = (context.coalition.get_rank() + parent.height() as usize) % context.coalition.members.len();
+        let mut windows = schedule.windows.iter().filter(|window| matches!(window.duty, Duty::Contention(_)));
+        let &Window { start, duty, body_bytes, .. } = windows.nth(rank)?;
+        let (_, rows) = view.get_model(parent.height() + 1)?.encode_prefix(&[create_receipt(1)], CONTENTION_ROW_BYTES);
+        let leader_key = &parent.committee().public_keys()[usize::from(schedule.plan.leader)];
+        let secret_key = &context.coalition.identity.secret_keys[&context.index];
+        let sealed = Envelope { signature: None, follows_parent: true, rows }.seal(
+            &secret_key.derive_shared_secret(leader_key, PAIR_KEY_DOMAIN),
+            parent.get_next_sequence(context.index),
+        );
+        let mut turn = Turn::new(start, Some(duty), body_bytes);
+        turn.set_frame(Frame::Chunk([&[context.index as u8], &sealed[..]].concat()));
+        Some(turn)
+    }
+}
+
+impl Tactic for FillContention {
+    fn handle_timer(&mut self, context: &mut Context) {
+        let plan_start = context.node.schedule().map(|schedule| schedule.start);
+        if std::mem::replace(&mut self.plan_start, plan_start) != plan_start && !context.is_coalition_leading() {
+            Self::create_turn(context).into_iter().for_each(|turn| context.send_turn(turn));
+        }
+    }
+
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        turn.iter_reports().for_each(|report| report.request = SizeClass::default());
+        turn.variants.retain(|_| !matches!(turn.duty, Some(Duty::Contention(_))));
+        super::VoteAlways.rewrite_turn(context, turn);
+        let is_due = context.node.ballot().is_some_and(|ballot| {
+            let turn_number = ballot.base.height() as usize + context.coalition.get_rank();
+            ballot.required.contains(context.index) && turn_number.is_multiple_of(Self::REPUDIATION_PERIOD_BLOCKS)
+        });
+        if is_due {
+            { Abstain::ALWAYS }.rewrite_turn(context, turn);
+        }
+    }
+}
+
+/// As leader, sends inline proposals that some nodes cannot expand: it hides the plans with a certificate from them, and
+/// states a wrong offset for that certificate in every fourth block.
+pub struct FalseInline;
+
+impl Tactic for FalseInline {
+    fn needs_inline_proposal(&self) -> bool {
+        true
+    }
+
+    fn edit_plan(&mut self, context: &LeaderContext, _: &mut Coalition, plan: &mut Plan) {
+        for section in plan.sections.iter_mut().filter(|_| context.chain.height().is_multiple_of(4)) {
+            if let Section::Inline(inline) = section {
+                inline.votes_offset = Some(inline.votes_offset.map_or(0, |offset| offset + 1));
+            }
+        }
+    }
+
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        let has_certificate = context.node.schedule().is_some_and(|schedule| schedule.plan.certificate.is_some());
+        if context.is_leading() && has_certificate && matches!(turn.duty, Some(Duty::Plan(_))) {
+            turn.hide_from(context.coalition.get_victims(NODES_PER_ECLIPSED_DEPOT));
+        }
+    }
+}
