@@ -14,7 +14,7 @@ use crate::peers::Peers;
 use crate::schedule::{Duty, Schedule, Window};
 use crate::timing::{EARLY_LEAD_US, LEAD_US, SLOT_US, Timing};
 use crate::voting::tally::{Summation, Tally};
-use crate::wire::Frame;
+use crate::wire::{Backbone, Frame, MAX_BACKBONE_COUNT, Summary};
 
 /// A node that sums votes verifies them in groups of this size while they arrive, so that few are left at the end.
 const SUM_INTERVAL_VOTES: usize = 40;
@@ -35,7 +35,8 @@ pub struct ActivePlan {
     symbol_senders: NodeSet,
     /// The nodes of the backbone that have passed on reports.
     backbone_senders: NodeSet,
-    relayed_nodes: NodeSet,
+    /// The nodes whose reports each backbone has passed on.
+    relayed_nodes: [NodeSet; MAX_BACKBONE_COUNT],
     forwarder: Option<Forwarder>,
     tally: Tally,
     is_summing: bool,
@@ -100,7 +101,7 @@ impl ActivePlan {
             heard_nodes: NodeSet::new(),
             symbol_senders: NodeSet::new(),
             backbone_senders: NodeSet::new(),
-            relayed_nodes: NodeSet::new(),
+            relayed_nodes: Default::default(),
             forwarder: find_last_window(&own_windows, &[Duty::Forward]).map(|_| Forwarder::default()),
             tally: Tally::default(),
             is_summing: false,
@@ -131,9 +132,10 @@ impl ActivePlan {
         self.heard_nodes
     }
 
-    /// Returns the nodes whose reports the backbone has passed on.
-    pub fn relayed_nodes(&self) -> NodeSet {
-        self.relayed_nodes
+    /// Returns the nodes whose reports the backbone with `backbone_index` has passed on, or without one any backbone.
+    pub fn get_relayed_nodes(&self, backbone_index: Option<usize>) -> NodeSet {
+        let all_nodes = self.relayed_nodes.iter().fold(NodeSet::new(), |all, nodes| all.union(nodes));
+        backbone_index.map_or(all_nodes, |index| self.relayed_nodes[index])
     }
 
     pub fn forwarder(&self) -> Option<&Forwarder> {
@@ -218,12 +220,13 @@ impl ActivePlan {
         }
     }
 
-    /// Records that `sender`, a node of the backbone, has passed on the reports of `nodes`.
-    pub fn record_backbone_summary(&mut self, sender: NodeIndex, nodes: NodeSet) {
-        if !nodes.is_empty() {
+    /// Records the `summary` of `sender`, if that node is in a backbone.
+    pub fn record_backbone_summary(&mut self, sender: NodeIndex, summary: &Summary) {
+        let nodes = summary.reports.iter().map(|&(node, _)| node).collect::<NodeSet>().union(&summary.depots);
+        if let Some(index) = self.schedule.plan.find_backbone(sender).filter(|_| !nodes.is_empty()) {
             self.backbone_senders.insert(sender);
+            self.relayed_nodes[index] = self.relayed_nodes[index].union(&nodes);
         }
-        self.relayed_nodes = self.relayed_nodes.union(&nodes);
     }
 
     /// Keeps a chunk from its depot, if this node forwards chunks.
@@ -234,9 +237,9 @@ impl ActivePlan {
     /// Records the `chunks` that `sender` has forwarded. Node `index` passes on those of the backbone's previous hop.
     pub fn record_forward(&mut self, sender: NodeIndex, index: NodeIndex, chunks: &[(u16, Vec<u8>)]) {
         let Some(forwarder) = &mut self.forwarder else { return };
-        let is_previous_hop = self.schedule.plan.backbone.is_some_and(|backbone| {
-            backbone.get_nodes().contains(sender)
-                && !(backbone.gateways.contains(sender) && backbone.gateways.contains(index))
+        let plan = &self.schedule.plan;
+        let is_previous_hop = plan.find_backbone(sender).is_some_and(|backbone_index| {
+            !plan.is_in_backbone(index) || plan.backbones[backbone_index].heads.contains(sender)
         });
         for (chunk_index, data) in chunks {
             if is_previous_hop {
@@ -300,9 +303,10 @@ impl ActivePlan {
                 peers.record_relay_results(schedule, self.symbol_senders);
             }
         }
-        if let Some(backbone) = schedule.plan.backbone.filter(|_| schedule.plan.has_proposal()) {
+        if schedule.plan.has_proposal() && !schedule.plan.backbones.is_empty() {
             // A head has worked if its own report has arrived.
-            peers.record_backbone_result(backbone.get_nodes(), self.backbone_senders.union(&self.relayed_nodes));
+            let active_nodes = self.backbone_senders.union(&self.get_relayed_nodes(None));
+            peers.record_backbone_result(Backbone::merge(&schedule.plan.backbones).get_nodes(), active_nodes);
         }
         if schedule.plan.has_proposal() {
             peers.record_first_pass(schedule.get_senders(|duty| duty == Duty::Vote), signers);

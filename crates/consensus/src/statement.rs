@@ -8,7 +8,7 @@ use slotledger_ledger::{Batch, Block, Date, EncodedEntry, Ledger};
 use slotledger_link::GridTime;
 use slotledger_voting::Round;
 
-use crate::wire::{Draw, HashPrefix, Lease, Plan, encode};
+use crate::wire::{Draw, HashPrefix, Lease, NeighborList, Plan, encode};
 
 fn build_message(domain: &str, chain_id: &Digest, content: impl Serialize) -> Vec<u8> {
     [b"slotledger/", domain.as_bytes(), b"\0", chain_id, &encode(&content)].concat()
@@ -109,6 +109,11 @@ pub fn get_result_message(chain_id: &Digest, content_hash: &Digest, hash_prefix:
 /// "The ledger has stalled, and I have committed no block after `height`."
 pub fn get_last_block_message(chain_id: &Digest, height: u64) -> Vec<u8> {
     build_message("4/last block", chain_id, height)
+}
+
+/// "I am shadowed, and receive these nodes."
+pub fn get_neighbor_list_message(chain_id: &Digest, list: &NeighborList) -> Vec<u8> {
+    build_message("4/neighbors", chain_id, list)
 }
 
 /// "The plan that starts at `start` is this."

@@ -12,7 +12,7 @@ const SEED: u64 = 1;
 
 /// The templates of which some seeds miss the deadline. Each has an expected failure, and two limits on its median run:
 /// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
-const LATE_LIMITS: [(&str, f64, f64); 15] = [
+const LATE_LIMITS: [(&str, f64, f64); 13] = [
     ("babble_aimed", 2.0, 70.0),
     ("babble_periodic", 10.0, 180.0),
     ("counter_capacity", 10.0, 120.0),
@@ -26,8 +26,6 @@ const LATE_LIMITS: [(&str, f64, f64); 15] = [
     ("proposer_hunt", 20.0, 180.0),
     ("random", 1.0, 70.0),
     ("ridge", 1.0, 80.0),
-    ("ridge_hilltops", 1.0, 70.0),
-    ("ridge_hostile", 8.0, 120.0),
 ];
 /// The median is that of this many seeds.
 const LATE_SEED_COUNT: usize = 5;
@@ -134,18 +132,6 @@ fn ridge_meets_the_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: late entries beside a side valley")]
-fn ridge_hilltops_meets_the_deadline() {
-    check_deadline("ridge_hilltops", 1..=40, "late entries beside a side valley");
-}
-
-#[test]
-#[should_panic(expected = "known bug: late entries beside a side valley")]
-fn ridge_hostile_meets_the_deadline() {
-    check_deadline("ridge_hostile", 1..=24, "late entries beside a side valley");
-}
-
-#[test]
 #[should_panic(expected = "known bug: late entries under attack")]
 fn mixed_meets_the_deadline() {
     check_deadline("mixed", 1..=24, "late entries under attack");
@@ -220,9 +206,17 @@ fn every_entry_commits_under_covert_nodes_in_a_valley() {
 
 /// Turns the faulty nodes of `ridge` into false gateways, which are hostile from the start.
 #[test]
-#[should_panic(expected = "known bug: uncommitted entries under attack")]
 fn every_entry_commits_under_false_gateways_on_a_ridge() {
-    check_completion("ridge", |scenario| set_strategy(scenario, Strategy::FalseGateways));
+    for seed in 1..=3 {
+        let failures = list_failures("ridge", |scenario| set_strategy(scenario, Strategy::FalseGateways), seed);
+        assert_eq!(failures.first(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn every_entry_commits_under_false_neighbor_lists_on_a_ridge() {
+    let failures = list_failures("ridge", |scenario| set_strategy(scenario, Strategy::FalseNeighbors), SEED);
+    assert_eq!(failures.first(), None);
 }
 
 /// Without the relays' ratings of rule D5, the liars get most of the relayed windows.

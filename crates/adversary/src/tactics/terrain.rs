@@ -1,23 +1,26 @@
 //! False statements about links, remote nodes, the backbone and the pace.
 
+use rand::Rng;
 use rand::seq::IteratorRandom;
 use slotledger_consensus::schedule::Duty;
+use slotledger_consensus::statement::get_neighbor_list_message;
 use slotledger_consensus::wire::{
-    Backbone, BackboneDuty, Frame, LinkClass, LinkRow, Plan, Proposal, Section, SizeClass, Summary, encode,
+    Backbone, BackboneDuty, Frame, LinkClass, LinkRow, MAX_BACKBONE_COUNT, NeighborList, Plan, Proposal, Section,
+    SignedNeighborList, SizeClass, Summary, encode,
 };
 use slotledger_crypto::NodeSet;
 
 use super::{Coalition, Context, LeaderContext, Tactic, Turn};
 
-/// More would not fit in a heartbeat.
+/// The size of a side valley of `ridge`.
 const CLAIMED_NODE_COUNT: usize = 15;
 
-/// Returns the honest nodes that honest gateways call remote or, without any, those that this node receives worst.
+/// Returns the honest nodes that are remote or, without any, those that this node receives worst.
 fn select_claimed_nodes(context: &Context) -> NodeSet {
-    let (matrix, honest_nodes) = (context.node.peers().matrix(), context.coalition.honest_nodes);
-    let claims =
-        honest_nodes.iter().fold(matrix.own_remote_nodes(), |all, node| all.union(&matrix.get_remote_nodes(node)));
-    let mut nodes = Vec::from_iter(if claims.is_empty() { honest_nodes } else { claims }.iter());
+    let (peers, honest_nodes) = (context.node.peers(), context.coalition.honest_nodes);
+    let (matrix, lists) = (peers.matrix(), peers.neighbor_lists());
+    let remote_nodes = lists.add_peers(lists.get_signers().intersection(&honest_nodes));
+    let mut nodes = Vec::from_iter(if remote_nodes.is_empty() { honest_nodes } else { remote_nodes }.iter());
     nodes.sort_by(|&left, &right| matrix.get_own_quality(left).total_cmp(&matrix.get_own_quality(right)));
     nodes.into_iter().take(CLAIMED_NODE_COUNT).collect()
 }
@@ -36,7 +39,7 @@ impl Tactic for FalseLinks {
         for frame in turn.iter_frames() {
             let Frame::Heartbeat(report, heartbeat) = frame else { continue };
             let (remote_nodes, matrix) = (select_claimed_nodes(context), context.node.peers().matrix());
-            (heartbeat.remote_nodes, heartbeat.links, heartbeat.profile) = (remote_nodes, LinkRow::default(), None);
+            (heartbeat.links, heartbeat.profile) = (LinkRow::default(), None);
             heartbeat.weak_link_count = if matches!(self, Self::Dead) { u8::MAX } else { 0 };
             let free_bytes = max_bytes.saturating_sub(encode(&(*report, &*heartbeat)).len());
             let node_count = context.node.timing().node_count();
@@ -49,13 +52,45 @@ impl Tactic for FalseLinks {
     }
 }
 
-/// Leaves its windows as a relay or a gateway unused, but for its summaries.
+/// In half of its heartbeats' windows, sends a list for a false side valley, which is to take the true one's backbone.
+/// The list names liars as gateways, and liars and remote nodes as peers. Every fourth is in an honest node's name.
+pub struct FalseNeighbors;
+
+impl Tactic for FalseNeighbors {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        let is_heartbeat = matches!(turn.get_frame(), Some(Frame::Heartbeat(..) | Frame::NeighborList(_)));
+        if !is_heartbeat || context.coalition.rng.random() {
+            return;
+        }
+        let (remote_nodes, members) = (select_claimed_nodes(context), context.coalition.members);
+        let (rank, rng) = (context.coalition.get_rank(), &mut context.coalition.rng);
+        // The liars form three clusters, which is as many as a plan has backbones.
+        let cluster = members.iter().skip(rank % MAX_BACKBONE_COUNT).step_by(MAX_BACKBONE_COUNT);
+        let cluster = Vec::from_iter(cluster);
+        let (gateways, peers) = cluster.split_at(cluster.len().min(2));
+        let peers = peers.iter().copied().take(8).chain(remote_nodes.iter().choose_multiple(rng, 5)).collect();
+        let victim = remote_nodes.iter().choose(rng).filter(|_| rng.random_ratio(1, 4));
+        let list = NeighborList {
+            node: victim.unwrap_or(context.index),
+            slot: turn.start.slot(),
+            strong_gateways: gateways.iter().copied().collect(),
+            peers,
+            ..NeighborList::default()
+        };
+        let message = get_neighbor_list_message(&context.node.chain().ledger().chain_id(), &list);
+        turn.set_frame(Frame::NeighborList(SignedNeighborList { list, signature: context.coalition.sign(&message) }));
+    }
+}
+
+/// Leaves its windows as a relay or a gateway unused, but for its summaries, and repeats no neighbor list.
 pub struct DropTransit;
 
 impl Tactic for DropTransit {
     fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
         let is_transit = matches!(turn.duty, Some(Duty::Plan(_) | Duty::Proposal(_) | Duty::Serve(..) | Duty::Forward));
-        if is_transit && !context.is_coalition_leading() {
+        let is_foreign_list =
+            matches!(turn.get_frame(), Some(Frame::NeighborList(signed)) if signed.list.node != context.index);
+        if is_foreign_list || is_transit && !context.is_coalition_leading() {
             turn.variants.clear();
         }
     }
@@ -82,11 +117,13 @@ impl Tactic for FalseBackbone {
     fn edit_plan(&mut self, _: &LeaderContext, coalition: &mut Coalition, plan: &mut Plan) {
         let members = coalition.members.iter().choose_multiple(&mut coalition.rng, 4);
         let (heads, gateways) = members.split_at(members.len() / 4);
-        plan.backbone =
-            Some(Backbone { gateways: gateways.iter().copied().collect(), heads: heads.iter().copied().collect() });
+        plan.backbones =
+            vec![Backbone { gateways: gateways.iter().copied().collect(), heads: heads.iter().copied().collect() }];
+        plan.sections.retain(|section| !matches!(section, Section::Backbone { index: 1.., .. }));
         if plan.has_proposal() {
             let duty = BackboneDuty::Proposal;
             plan.sections.push(Section::Backbone {
+                index: 0,
                 duty,
                 gateway_window_count: 25,
                 head_window_count: 10,

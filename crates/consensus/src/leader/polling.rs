@@ -72,7 +72,8 @@ impl Leader {
         let object = encode(&proposal);
         let mut planner = Planner::new(context, self.reach, &mut self.rng);
         let transfer;
-        (transfer, self.coverage) = self.select_proposal_transfer(context, object.len(), planner.backbone);
+        (transfer, self.coverage) =
+            self.select_proposal_transfer(context, object.len(), &planner.routes.list_backbones());
         let encoder = Encoder::new(ObjectKind::Proposal, &object, transfer.symbol_bytes.into());
         (self.poll_base, self.published_count, self.pass_count) = (get_poll_base(context), 0, 0);
         let quorum = context.ledger().committee().quorum();
@@ -86,7 +87,7 @@ impl Leader {
             // A repeated certificate must precede the proposal.
             poll.is_inline = object.len() <= MAX_INLINE_BYTES
                 && !needs_certificate
-                && planner.backbone.is_none()
+                && planner.routes.get_remote_nodes().is_empty()
                 && (context.leadership.is_certified() || context.is_handover())
                 && self.reach.is_clean(context)
                 && policy.allows_inline_proposal();
@@ -109,7 +110,7 @@ impl Leader {
         &mut self,
         context: &Context,
         object_bytes: usize,
-        backbone: Option<Backbone>,
+        backbones: &[Backbone],
     ) -> (Transfer, Option<Coverage>) {
         let mut transfer =
             select_transfer_with(estimate_excess_loss(context), object_bytes, self.reach.relay_ratio, context.timing);
@@ -118,7 +119,7 @@ impl Leader {
                 if self.reach.has_common_loss(context) { PLAN_FAILURE_RATE } else { PROPOSAL_FAILURE_RATE };
             transfer = add_common_loss_margin(transfer, object_bytes, failure_rate);
         }
-        let coverage = Coverage::new(context, context.get_followers(), backbone, &mut self.rng);
+        let coverage = Coverage::new(context, context.get_followers(), backbones, &mut self.rng);
         let source_count = (OBJECT_HEADER_BYTES + object_bytes).div_ceil(transfer.symbol_bytes.into());
         (coverage.as_ref().map_or(transfer, |coverage| coverage.size_transfer(transfer, source_count)), coverage)
     }

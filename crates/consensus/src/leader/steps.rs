@@ -3,7 +3,7 @@
 use slotledger_core_api::StepKind;
 use slotledger_crypto::{Aggregate, Signature};
 
-use super::backbone::{count_plan_symbols, create_backbone_section};
+use super::backbone::size_plan_sections;
 use super::context::Context;
 use super::coverage::{Coverage, find_audience};
 use super::idle::{get_renewal_slots, list_pauses_us};
@@ -18,7 +18,7 @@ use super::state::{Leader, Step};
 use crate::dissemination::erasure::OBJECT_HEADER_BYTES;
 use crate::timing::Slot;
 use crate::voting::ballot::Subject;
-use crate::wire::{BackboneDuty, Grants, Plan, Progress, SYMBOL_HEADER_BYTES, Section, ShortTime, Votes, encode};
+use crate::wire::{Grants, Plan, Progress, Section, ShortTime, Votes, encode};
 
 /// The time that the last plan of a term needs.
 const RELEASE_SLOTS: Slot = 8;
@@ -93,18 +93,11 @@ impl Leader {
         if self.reach.has_common_loss(context) {
             step.plan.transfer = add_common_loss_margin(step.plan.transfer, plan_bytes, PLAN_FAILURE_RATE);
         }
+        let source_count = (OBJECT_HEADER_BYTES + plan_bytes).div_ceil(step.plan.transfer.symbol_bytes.into());
         if let Some(coverage) = coverage.filter(|_| !is_crucial) {
-            let source_count = (OBJECT_HEADER_BYTES + plan_bytes).div_ceil(step.plan.transfer.symbol_bytes.into());
             step.plan.transfer = coverage.size_transfer(step.plan.transfer, source_count);
         }
-        let symbol_bytes = usize::from(step.plan.transfer.symbol_bytes);
-        if let Some(section @ Section::Backbone { duty: BackboneDuty::Plan, .. }) = step.plan.sections.first_mut() {
-            let counts = count_plan_symbols(
-                (OBJECT_HEADER_BYTES + plan_bytes).div_ceil(symbol_bytes),
-                step.plan.backbone.unwrap_or_default().gateways.len(),
-            );
-            *section = create_backbone_section(BackboneDuty::Plan, counts, SYMBOL_HEADER_BYTES + symbol_bytes);
-        }
+        size_plan_sections(&mut step.plan, source_count);
         step
     }
 
@@ -120,7 +113,7 @@ impl Leader {
         let coverage = self
             .coverage
             .take()
-            .or_else(|| Coverage::new(context, audience.union(&incomplete_nodes), plan.backbone, &mut self.rng))?;
+            .or_else(|| Coverage::new(context, audience.union(&incomplete_nodes), &plan.backbones, &mut self.rng))?;
         plan.relays = coverage.relays.clone();
         for section in &mut plan.sections {
             if let Section::Repair(transfer) = section
@@ -140,7 +133,8 @@ impl Leader {
     fn select_step(&mut self, context: &Context, policy: &mut dyn LeaderPolicy) -> Step {
         let mut planner = Planner::new(context, self.reach, &mut self.rng);
         if context.peers.channel().has_terrain() || estimate_excess_loss(context) > 1.0 {
-            let (transfer, _) = self.select_proposal_transfer(context, SAMPLE_PROPOSAL_BYTES, planner.backbone);
+            let (transfer, _) =
+                self.select_proposal_transfer(context, SAMPLE_PROPOSAL_BYTES, &planner.routes.list_backbones());
             self.reach.record_transfer(&transfer, SAMPLE_PROPOSAL_BYTES, context.timing);
         }
         let is_out_of_time = context.get_remaining_slots() < RELEASE_SLOTS + self.get_final_margin_slots(context);

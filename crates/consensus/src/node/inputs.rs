@@ -90,6 +90,9 @@ impl Core for Node {
             Computed::HeightProof(proof) => {
                 proof.into_iter().for_each(|(height, aggregate)| self.height_proofs.add_aggregate(height, aggregate))
             }
+            Computed::NeighborList(list) => {
+                list.into_iter().for_each(|(owner, signed)| self.apply_neighbor_list(owner, *signed))
+            }
             Computed::OtherResult(result) => self.apply_other_result(result),
             Computed::Bid(Some(bid)) => self.grid.leadership.add_bid(bid),
             Computed::Ticket(draw, ticket) => self.candidacy.set_ticket(draw, ticket),

@@ -17,7 +17,7 @@ use crate::mempool::sealer::Sealed;
 use crate::outbox::Outbox;
 use crate::voting::ballot::{Ballot, ProposalError};
 use crate::voting::tally::Summation;
-use crate::wire::{Bid, Draw, Lease, Plan};
+use crate::wire::{Bid, Draw, Lease, Plan, SignedNeighborList};
 
 /// The result of a background job. `None` stands for an invalid signature.
 pub enum Computed {
@@ -38,6 +38,8 @@ pub enum Computed {
     HeightProof(Option<(u64, Aggregate)>),
     /// A member that has signed another result for the mismatch.
     OtherResult(Option<(Mismatch, NodeIndex)>),
+    /// A list, with the owner that has sent it.
+    NeighborList(Option<(NodeIndex, Box<SignedNeighborList>)>),
     Bid(Option<Bid>),
     Ticket(Draw, Signature),
     /// Another depot's signed batch.

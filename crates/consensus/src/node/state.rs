@@ -57,6 +57,8 @@ pub(super) struct GridState {
     pub(super) repetition_end: Slot,
     /// The gateways of the plans since the last block.
     pub(super) gateways: NodeSet,
+    /// Since when this node has been shadowed (rule D7).
+    pub(super) shadow_start: Option<Slot>,
     /// The first grants for the next block.
     pub(super) grants: Option<Grants>,
     /// Whether the leader's service is judged only once the current plan's proposal has arrived.
@@ -78,6 +80,7 @@ impl GridState {
             own_term: None,
             repetition_end: 0,
             gateways: NodeSet::new(),
+            shadow_start: None,
             grants: None,
             is_review_deferred: false,
             published_votes: None,

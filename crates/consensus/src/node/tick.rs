@@ -96,6 +96,7 @@ impl Node {
     fn update_own_links(&mut self, slot: Slot) {
         if slot.is_multiple_of(LINK_UPDATE_SLOTS) {
             self.grid.peers.record_own_links(self.link.list_links(self.now), slot, self.timing.get_offline_slots());
+            self.renew_neighbor_list(slot);
         }
         if slot.is_multiple_of(TERRAIN_UPDATE_SLOTS) {
             self.grid.peers.update_dead_share(self.chain.ledger().committee());

@@ -13,20 +13,12 @@ const MIN_LEADER_CONNECTIVITY: f32 = 0.95;
 const RUGGED_DEAD_SHARE: f32 = 0.06;
 /// Each node knows other rows, so a leader counts on the voters' estimates only from this share on.
 const CLEARLY_RUGGED_DEAD_SHARE: f32 = 0.085;
-/// A gateway claims a remote node from this share of its owner frames on.
-const MIN_REMOTE_LINK_QUALITY: f32 = 0.25;
-/// A node that more nodes hear well is at an end of the main valley rather than in a side valley.
-const MAX_GATEWAY_COUNT: usize = 12;
-/// More would leave a frame no room for its row.
-const MAX_REMOTE_NODE_COUNT: usize = 24;
 
 /// One node's unproven statement on the links that it receives.
 #[derive(Clone, Debug, Default)]
 struct Row {
     /// The senders of each [`LinkClass`].
     senders: [NodeSet; 4],
-    /// The senders that state a hop count above 0.
-    remote_nodes: NodeSet,
 }
 
 impl Row {
@@ -93,23 +85,18 @@ impl LinkMatrix {
                 self.own_row.set_class(link.node, LinkClass::from_quality(link.quality));
             }
         }
-        let is_usable = |link: &&LinkEstimate| link.is_remote && link.quality >= MIN_REMOTE_LINK_QUALITY;
-        let mut remote_links = Vec::from_iter(links.iter().filter(is_usable));
-        remote_links.sort_by(|left, right| right.quality.total_cmp(&left.quality));
-        self.own_row.remote_nodes = remote_links.iter().take(MAX_REMOTE_NODE_COUNT).map(|link| link.node).collect();
     }
 
-    /// Records the part `links` of the row of `receiver`, and the `remote_nodes` that it claims to hear.
-    pub(super) fn record_row(&mut self, receiver: NodeIndex, links: &LinkRow, remote_nodes: NodeSet) {
+    /// Records the part `links` of the row of `receiver`.
+    pub(super) fn record_row(&mut self, receiver: NodeIndex, links: &LinkRow) {
         let row = &mut self.rows[usize::from(receiver)];
         // A node publishes no row once its links are good, so an earlier one is out of date.
-        if *links == LinkRow::default() && remote_nodes.is_empty() {
+        if *links == LinkRow::default() {
             *row = None;
             return;
         }
         let row = row.get_or_insert_default();
         links.iter_links().for_each(|(sender, class)| row.set_class(sender, class));
-        row.remote_nodes = remote_nodes;
     }
 
     /// Returns the share of the owner frames of `sender` that this node receives.
@@ -122,16 +109,6 @@ impl LinkMatrix {
         LinkRow::new(senders, |sender| self.own_row.find_class(sender).unwrap_or_default())
     }
 
-    /// Returns the remote nodes that this node receives best.
-    pub fn own_remote_nodes(&self) -> NodeSet {
-        self.own_row.remote_nodes
-    }
-
-    /// Returns the remote nodes that `receiver` claims to hear.
-    pub fn get_remote_nodes(&self, receiver: NodeIndex) -> NodeSet {
-        self.find_row(receiver).map(|row| row.remote_nodes).unwrap_or_default()
-    }
-
     /// Returns the class of the link between `first` and `second`. Links are about symmetric, and neither end can
     /// raise the class above the other's claim.
     pub fn find_class(&self, first: NodeIndex, second: NodeIndex) -> Option<LinkClass> {
@@ -139,34 +116,16 @@ impl LinkMatrix {
         ends.into_iter().filter_map(|(receiver, sender)| self.find_row(receiver)?.find_class(sender)).min()
     }
 
-    /// Returns those of `nodes` that more than `faulty_count` nodes hear without calling them remote. So many liars can
-    /// neither make a node of the main valley remote, nor hide a side valley.
+    /// Returns those of `nodes` that more than `faulty_count` nodes hear well. They only pretend to be shadowed.
     pub(super) fn filter_central_nodes(&self, nodes: NodeSet, faulty_count: usize) -> NodeSet {
-        self.filter_by_receivers(nodes, faulty_count, |row| {
-            row.get_senders(LinkClass::Weak).difference(&row.remote_nodes)
-        })
-    }
-
-    /// Returns those of `nodes` that so few nodes hear well that ordinary relays cannot serve them.
-    pub fn filter_isolated_nodes(&self, nodes: NodeSet) -> NodeSet {
-        nodes.difference(&self.filter_by_receivers(nodes, MAX_GATEWAY_COUNT, |row| row.get_senders(LinkClass::Good)))
-    }
-
-    /// Returns those of `nodes` that are among `get_senders` of more than `row_count` rows.
-    fn filter_by_receivers(&self, nodes: NodeSet, row_count: usize, get_senders: fn(&Row) -> NodeSet) -> NodeSet {
         let mut counts = [0; MAX_NODE_COUNT];
         for row in self.rows.iter().flatten().filter(|_| !nodes.is_empty()) {
-            get_senders(row).intersection(&nodes).iter().for_each(|node| counts[usize::from(node)] += 1);
+            row.get_senders(LinkClass::Good)
+                .intersection(&nodes)
+                .iter()
+                .for_each(|node| counts[usize::from(node)] += 1);
         }
-        nodes.iter().filter(|&node| counts[usize::from(node)] > row_count).collect()
-    }
-
-    /// Returns whether most of the nodes that `node` claims to hear well deny that link. It has then lied, or sent
-    /// them invalid data.
-    pub fn is_disputed(&self, node: NodeIndex) -> bool {
-        let peers = self.find_row(node).map(|row| row.get_senders(LinkClass::Good)).unwrap_or_default();
-        let classes = Vec::from_iter(peers.iter().filter_map(|peer| self.find_row(peer)?.find_class(node)));
-        2 * classes.iter().filter(|&&class| class == LinkClass::Dead).count() > classes.len()
+        nodes.iter().filter(|&node| counts[usize::from(node)] > faulty_count).collect()
     }
 
     /// Returns whether `margin` times this node's connectivity is clearly below what most of `members` publish (rule L10).
@@ -230,11 +189,7 @@ mod tests {
     fn create_matrix(receivers: Range<NodeIndex>, get_class: impl Fn(NodeIndex, NodeIndex) -> LinkClass) -> LinkMatrix {
         let mut matrix = LinkMatrix::default();
         for receiver in receivers {
-            matrix.record_row(
-                receiver,
-                &LinkRow::new(0..NODE_COUNT, |sender| get_class(receiver, sender)),
-                NodeSet::new(),
-            );
+            matrix.record_row(receiver, &LinkRow::new(0..NODE_COUNT, |sender| get_class(receiver, sender)));
         }
         matrix.update_dead_share(NodeSet::full(NODE_COUNT.into()), FAULTY_COUNT);
         matrix
@@ -259,17 +214,11 @@ mod tests {
     #[test]
     fn parts_of_a_row_add_up_and_an_empty_row_clears_them() {
         let mut matrix = LinkMatrix::default();
-        matrix.record_row(0, &LinkRow::new(0..160, |_| LinkClass::Weak), NodeSet::new());
-        matrix.record_row(0, &LinkRow::new(160..300, |_| LinkClass::Good), NodeSet::new());
+        matrix.record_row(0, &LinkRow::new(0..160, |_| LinkClass::Weak));
+        matrix.record_row(0, &LinkRow::new(160..300, |_| LinkClass::Good));
         assert_eq!([9, 299].map(|node| matrix.find_class(0, node)), [Some(LinkClass::Weak), Some(LinkClass::Good)]);
-        matrix.record_row(0, &LinkRow::default(), NodeSet::new());
+        matrix.record_row(0, &LinkRow::default());
         assert_eq!(matrix.find_class(0, 9), None);
-    }
-
-    #[test]
-    fn node_whose_links_the_others_deny_is_disputed() {
-        let matrix = create_matrix(0..NODE_COUNT, |receiver, sender| select_class(sender == 7 && receiver > 40));
-        assert_eq!([7, 8].map(|node| matrix.is_disputed(node)), [true, false]);
     }
 
     #[test]
@@ -314,9 +263,7 @@ mod tests {
     fn node_is_central_only_if_more_than_the_faulty_nodes_hear_it() {
         let nodes: NodeSet = [140].into_iter().collect();
         for (receiver_count, is_central) in [(49, false), (50, true)] {
-            let mut matrix = create_matrix(0..receiver_count, |_, _| LinkClass::Weak);
-            // A gateway calls the node remote, and so does not count.
-            matrix.record_row(99, &LinkRow::new(0..NODE_COUNT, |_| LinkClass::Strong), nodes);
+            let matrix = create_matrix(0..receiver_count, |_, _| LinkClass::Good);
             assert_eq!(matrix.filter_central_nodes(nodes, FAULTY_COUNT) == nodes, is_central);
         }
     }

@@ -38,7 +38,6 @@ pub struct LinkQuality {
     heard_slot: Option<Slot>,
     owner_slot: Option<Slot>,
     active_slot: Slot,
-    relayed_slot: Option<Slot>,
     silence: f32,
     reception_rate: Rate,
     is_fading: bool,
@@ -66,11 +65,6 @@ impl LinkQuality {
     /// Returns the last slot with evidence, from any sender, that the peer runs.
     pub fn active_slot(&self) -> Slot {
         self.active_slot
-    }
-
-    /// Returns the last slot in which a node of the backbone passed on its report.
-    pub fn relayed_slot(&self) -> Option<Slot> {
-        self.relayed_slot
     }
 
     /// Returns the logarithm of the factor by which its unused windows since its last frame favour an outage over loss.
@@ -174,9 +168,5 @@ impl LinkQuality {
 
     pub(super) fn clear_report_relays(&mut self) {
         self.report_relays = NodeSet::new();
-    }
-
-    pub(super) fn record_backbone_report(&mut self, slot: Slot) {
-        self.relayed_slot = Some(slot);
     }
 }

@@ -12,6 +12,7 @@ use super::channel::Channel;
 use super::demand::{Demand, GrantUse};
 use super::link_matrix::LinkMatrix;
 use super::link_quality::{LinkQuality, WEAK_LINK_QUALITY};
+use super::neighbor_lists::NeighborLists;
 use super::progress::PeerProgress;
 use super::reputation::Reputation;
 use super::rounds::Rounds;
@@ -53,6 +54,7 @@ pub struct Peers {
     channel: Channel,
     rounds: Rounds,
     matrix: LinkMatrix,
+    neighbor_lists: NeighborLists,
     suspects: NodeSet,
     /// The slot in which this node joined the grid.
     start_slot: Slot,
@@ -81,6 +83,7 @@ impl Peers {
             channel: Channel::new(now.slot()),
             rounds: Rounds::new(now),
             matrix: LinkMatrix::default(),
+            neighbor_lists: NeighborLists::default(),
             suspects: NodeSet::new(),
             start_slot: now.slot(),
         }
@@ -99,6 +102,15 @@ impl Peers {
     /// Returns the links between all nodes.
     pub fn matrix(&self) -> &LinkMatrix {
         &self.matrix
+    }
+
+    /// Returns the lists of the shadowed nodes.
+    pub fn neighbor_lists(&self) -> &NeighborLists {
+        &self.neighbor_lists
+    }
+
+    pub(crate) fn neighbor_lists_mut(&mut self) -> &mut NeighborLists {
+        &mut self.neighbor_lists
     }
 
     /// Returns the nodes in whose windows invalid data arrived recently. This is no proof.
@@ -400,7 +412,7 @@ impl Peers {
         peer.progress.record_heartbeat(heartbeat);
         heartbeat.relay.into_iter().for_each(|relay| peer.link.set_relay(relay));
         peer.link.set_weak_link_count(heartbeat.weak_link_count);
-        self.matrix.record_row(node, &heartbeat.links, heartbeat.remote_nodes);
+        self.matrix.record_row(node, &heartbeat.links);
     }
 
     /// Clears the faults that a block with entries of `depots` and votes of `signers` refutes. Under load, a node's next

@@ -1,7 +1,7 @@
 //! Tests of the estimates, through [`Peers`].
 
 use rand::SeedableRng;
-use slotledger_crypto::{NodeIndex, NodeSet, SecretKey};
+use slotledger_crypto::{NodeIndex, NodeSet, SecretKey, Signature};
 use slotledger_ledger::Committee;
 use slotledger_link::{GridTime, LinkEstimate};
 use slotledger_radio::RadioParameters;
@@ -187,9 +187,11 @@ fn relay_is_rated_only_by_enough_unused_windows() {
 fn gateway_gains_trust_by_a_remote_batch_but_not_by_its_summaries() {
     let mut peers = Peers::new(GridTime(0));
     let [liar, gateway, remote_nodes] = [1, 2, 140].map(|node| NodeSet::from_iter([node]));
+    let list = NeighborList { node: 140, good_gateways: liar.union(&gateway), ..NeighborList::default() };
+    peers.neighbor_lists_mut().insert_list(SignedNeighborList { list, signature: Signature([0; Signature::BYTES]) });
     peers.record_backbone_result(liar, liar);
-    peers.rate_gateways(liar, remote_nodes, NodeSet::full(100));
-    peers.rate_gateways(gateway, remote_nodes, remote_nodes);
+    peers.rate_gateways(liar, NodeSet::full(100));
+    peers.rate_gateways(gateway, remote_nodes);
     let [liar_trust, untried_trust, gateway_trust] = [1, 3, 2].map(|node| peers[node].reputation.gateway_trust());
     assert!(liar_trust < untried_trust && untried_trust < gateway_trust);
 }
@@ -202,10 +204,11 @@ fn node_is_not_remote_if_it_was_heard_after_the_claim_or_its_beacons_arrive() {
         let mut peers = Peers::new(GridTime(0));
         peers.record_own_links(vec![LinkEstimate { node: 2, quality, is_remote: true }], 10, 500);
         peers.record_frame(2, 10);
-        peers.record_report(1, Report::default(), 0, GridTime::of_slot(claim_slot), false);
-        let remote_nodes = NodeSet::from_iter([2]);
-        peers.record_heartbeat(1, &Heartbeat { remote_nodes, ..Heartbeat::new(Position::Chain(0)) });
-        peers.record_frame(1, 1000);
+        let list =
+            NeighborList { node: 1, slot: claim_slot, peers: NodeSet::from_iter([2]), ..NeighborList::default() };
+        peers
+            .neighbor_lists_mut()
+            .insert_list(SignedNeighborList { list, signature: Signature([0; Signature::BYTES]) });
         assert_eq!(peers.find_remote_nodes(&committee, 500).contains(2), is_remote);
     }
 }

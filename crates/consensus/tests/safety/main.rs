@@ -10,6 +10,7 @@ mod diagnosis;
 mod divergence;
 mod harness;
 mod liveness;
+mod neighbor_lists;
 mod persistence;
 mod proofs;
 mod short_rounds;

@@ -23,6 +23,7 @@ pub fn draw_medium(rng: &mut impl Rng) -> ChannelConfig {
         loss_model: [LossModel::Independent, LossModel::Burst, LossModel::Common][rng.random_range(0..3)],
         topology,
         hilltop_count: 0,
+        side_valley_count: 1,
         clock_offset_ms: if rng.random() { 200.0 } else { 36e6 },
         clock_drift_ppm: rng.random_range(0.0..=100.0),
     }
