@@ -30,6 +30,7 @@ Json = dict[str, Any]
 Committee = list[tuple[bytes, int]]  # The public key and the weight of each depot.
 
 SIGNATURE_DOMAIN = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+JOINING_WEIGHT = 65535
 HEADER_HASHES = ["parent_hash", "entries_hash", "outcomes_hash", "effects_hash", "state_root", "next_committee_hash"]
 LEAF_KEY = b"slotledger/2/entry tree leaf...."
 BRANCH_KEY = b"slotledger/2/entry tree branch.."
@@ -71,7 +72,7 @@ def decompress_public_key(key: bytes) -> G2Uncompressed:
 def verify_certificate(block: Json, chain_id: bytes, committee: Committee) -> None:
     """Check that a quorum of `committee` signed `block["header"]`."""
     header, aggregate = block["header"], block["certificate"]["aggregate"]
-    members = {depot for depot, (_, weight) in enumerate(committee) if weight > 0}
+    members = {depot for depot, (_, weight) in enumerate(committee) if weight not in (0, JOINING_WEIGHT)}
     signers = set(aggregate["signers"])
     quorum = (len(members) + (len(members) - 1) // 3) // 2 + 1
     require(signers <= members and len(signers) >= quorum, "the signers are not a quorum")

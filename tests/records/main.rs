@@ -11,6 +11,7 @@ mod imports;
 mod month;
 mod proposals;
 mod story;
+mod waves;
 
 use std::fs;
 use std::process::Output;

@@ -29,6 +29,10 @@ impl Signer {
 
     /// Returns whether `committee` has this node with its key.
     pub fn is_member_of(&self, committee: &Committee) -> bool {
-        committee.members().contains(self.index) && committee.public_keys()[usize::from(self.index)] == self.public_key
+        committee.members().contains(self.index) && self.has_key_in(committee)
+    }
+
+    pub fn has_key_in(&self, committee: &Committee) -> bool {
+        committee.public_keys().get(usize::from(self.index)) == Some(&self.public_key)
     }
 }

@@ -13,6 +13,8 @@ pub enum State {
     Ready,
     /// The node's key is not in the committee at its height.
     NotAMember,
+    /// The node follows the ledger, and waits for its wave to enter the committee.
+    Joining,
     /// The node has not found the slot grid.
     #[default]
     Synchronizing,
@@ -78,6 +80,10 @@ pub struct Status {
     pub voters: NodeSet,
     /// The nodes heard during the last two rotations, this one included.
     pub heard_nodes: NodeSet,
+    /// While a wave is joining, the members and joining depots that could vote at once, this one included.
+    pub ready_depots: NodeSet,
+    /// Whether the node's history lacks [`Setup::trusted_committee`](crate::Setup::trusted_committee), so that it takes no part.
+    pub lacks_trusted_committee: bool,
     /// The time since the last commit, or since the boot.
     pub commit_age_us: i64,
     /// The number of accepted entries that are not committed.

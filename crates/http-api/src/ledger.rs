@@ -94,8 +94,11 @@ pub struct Signer {
     /// A compressed G2 point of the ledger's curve, in hexadecimal.
     #[schema(value_type = String)]
     pub public_key: PublicKey,
-    /// False for a suspended or removed depot.
+    /// False for a joining, suspended or removed depot.
     pub is_member: bool,
+    /// Whether the depot waits for its wave to enter. The committee's hash then has the weight 65,535.
+    #[serde(default)]
+    pub is_joining: bool,
     /// The depot's share of spare airtime.
     pub weight: u16,
 }

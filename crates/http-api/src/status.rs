@@ -14,7 +14,7 @@ pub struct NodeStatus {
     pub height: u64,
     /// The root of the state at `height`, in hexadecimal.
     pub state_root: String,
-    /// `ready`, `no_radio`, `not_a_member`, `synchronizing`, `catching_up`, `recovering`, `no_quorum`, `electing`,
+    /// `ready`, `no_radio`, `not_a_member`, `joining`, `synchronizing`, `catching_up`, `recovering`, `no_quorum`, `electing`,
     /// `stalled`, `disks_lost` or `diverged`.
     pub state: String,
     /// `state` in words, with the numbers that led to it.
@@ -165,6 +165,8 @@ pub struct RadioHealth {
 pub enum Membership {
     /// The depot signs blocks and submits entries.
     Member,
+    /// Officers added the depot, and it waits for its wave to enter.
+    Joining,
     /// Officers suspended the depot, and can resume it.
     Suspended,
     /// Officers removed the depot.
@@ -175,6 +177,7 @@ impl From<DepotStatus> for Membership {
     fn from(status: DepotStatus) -> Self {
         match status {
             DepotStatus::Active => Self::Member,
+            DepotStatus::Joining => Self::Joining,
             DepotStatus::Suspended => Self::Suspended,
             DepotStatus::Removed => Self::Removed,
         }
@@ -206,14 +209,16 @@ pub enum DepotCondition {
     Outdated,
     /// It is no member, but still transmits.
     EvictedTransmitting,
-    /// It is no member, and is silent as it should be.
+    /// It is no member, and is silent as it should be; or it is joining, and not ready.
     Inactive,
+    /// It is joining, and ready.
+    Joining,
 }
 
 impl DepotCondition {
     /// Returns whether a member with this condition is known to take no part in commits.
     pub fn is_down(self) -> bool {
-        !matches!(self, Self::Ok | Self::Unknown | Self::EvictedTransmitting | Self::Inactive)
+        !matches!(self, Self::Ok | Self::Unknown | Self::EvictedTransmitting | Self::Inactive | Self::Joining)
     }
 }
 

@@ -9,6 +9,8 @@ use crate::DepotWeight;
 
 /// The largest airtime weight of a depot.
 pub const MAX_WEIGHT: u16 = 1000;
+/// The weight that marks a *joining* depot. It has the link key and follows the ledger, but is no member yet.
+pub const JOINING_WEIGHT: u16 = u16::MAX;
 /// The most coordinators that officers can name.
 pub const MAX_COORDINATOR_COUNT: usize = 16;
 const MIN_MEMBER_COUNT: usize = 4;
@@ -21,6 +23,7 @@ pub struct Committee {
     public_keys: Vec<PublicKey>,
     weights: Vec<u16>,
     members: NodeSet,
+    joining_depots: NodeSet,
     hash: Digest,
 }
 
@@ -54,31 +57,32 @@ pub enum CommitteeError {
 }
 
 impl Committee {
-    /// Returns the committee with these keys and weights by depot. Weight 0 marks a removed depot.
+    /// Returns the committee with these keys and weights by depot. Weight 0 marks a removed depot, and
+    /// [`JOINING_WEIGHT`] a joining one.
     pub fn new(public_keys: Vec<PublicKey>, weights: Vec<u16>) -> Result<Self, CommitteeError> {
         if public_keys.len() > MAX_NODE_COUNT
             || public_keys.len() != weights.len()
-            || weights.iter().all(|&weight| weight == 0)
+            || weights.iter().all(|&weight| weight == 0 || weight == JOINING_WEIGHT)
         {
             return Err(CommitteeError::InvalidSize);
         }
         let mut seen_keys = HashSet::new();
-        let mut members = NodeSet::new();
+        let (mut members, mut joining_depots) = (NodeSet::new(), NodeSet::new());
         let mut hasher = blake3::Hasher::new();
         hasher.update(HASH_DOMAIN);
         for (depot, (public_key, &weight)) in public_keys.iter().zip(&weights).enumerate() {
             if !seen_keys.insert(public_key) {
                 return Err(CommitteeError::DuplicateKey(depot));
             }
-            if weight > MAX_WEIGHT {
-                return Err(CommitteeError::InvalidWeight(depot));
-            }
-            if weight > 0 {
-                members.insert(depot as NodeIndex);
+            match weight {
+                0 => {}
+                1..=MAX_WEIGHT => _ = members.insert(depot as NodeIndex),
+                JOINING_WEIGHT => _ = joining_depots.insert(depot as NodeIndex),
+                _ => return Err(CommitteeError::InvalidWeight(depot)),
             }
             hasher.update(&public_key.to_bytes()).update(&weight.to_be_bytes());
         }
-        Ok(Self { public_keys, weights, members, hash: hasher.finalize().into() })
+        Ok(Self { public_keys, weights, members, joining_depots, hash: hasher.finalize().into() })
     }
 
     /// Returns the size of the slot ring, removed depots included.
@@ -91,19 +95,29 @@ impl Committee {
         self.members
     }
 
+    /// Returns the wave of depots that become members together, once enough of them are ready.
+    pub fn joining_depots(&self) -> NodeSet {
+        self.joining_depots
+    }
+
+    /// Returns the depots that get the link key: the members and the joining depots.
+    pub fn get_link_depots(&self) -> NodeSet {
+        self.members.union(&self.joining_depots)
+    }
+
     /// Returns the keys by depot, removed depots included.
     pub fn public_keys(&self) -> &[PublicKey] {
         &self.public_keys
     }
 
-    /// Returns the airtime weights by depot.
+    /// Returns the weights by depot, as [`Committee::new`] takes them.
     pub fn weights(&self) -> &[u16] {
         &self.weights
     }
 
     /// Returns the number of faulty members that the committee tolerates.
     pub fn max_faulty(&self) -> usize {
-        (self.members.len() - 1) / 3
+        count_max_faulty(self.members.len())
     }
 
     /// Returns half of the members, rounded up: more than can be faulty, and no more than are honest.
@@ -113,12 +127,19 @@ impl Committee {
 
     /// Returns the smallest number of signers for which any two such sets share an honest member.
     pub fn quorum(&self) -> usize {
-        (self.members.len() + self.max_faulty()) / 2 + 1
+        count_quorum(self.members.len())
+    }
+
+    /// Returns how many members and joining depots must be ready before the wave enters: the quorum that follows it,
+    /// and a quarter of the faults that it tolerates, so that the next restart of a node stalls nothing.
+    pub fn count_required_ready(&self) -> usize {
+        let member_count = self.get_link_depots().len();
+        count_quorum(member_count) + count_max_faulty(member_count) / 4
     }
 
     /// Returns `depot`'s share of spare airtime relative to other depots, or 0 if it is not a member.
     pub fn get_weight(&self, depot: NodeIndex) -> u16 {
-        self.weights.get(usize::from(depot)).copied().unwrap_or(0)
+        if self.members.contains(depot) { self.weights[usize::from(depot)] } else { 0 }
     }
 
     /// Returns the hash by which a block header commits to the committee.
@@ -129,7 +150,7 @@ impl Committee {
     /// Returns the committee in which `depot` has `weight`.
     pub fn set_weight(&self, depot: NodeIndex, weight: u16) -> Result<Self, CommitteeError> {
         let index = self.get_member_index(depot)?;
-        if weight == 0 {
+        if !(1..=MAX_WEIGHT).contains(&weight) {
             return Err(CommitteeError::InvalidWeight(index));
         }
         self.derive(|_, weights| weights[index] = weight)
@@ -149,10 +170,28 @@ impl Committee {
         })
     }
 
-    /// Returns the committee without `depot`, which may be suspended.
+    /// Returns the committee with a further joining depot for each of `new_keys`.
+    pub fn add_joining_depots(&self, new_keys: &[PublicKey]) -> Result<Self, CommitteeError> {
+        self.derive(|public_keys, weights| {
+            public_keys.extend(new_keys);
+            weights.resize(public_keys.len(), JOINING_WEIGHT);
+        })
+    }
+
+    /// Returns the committee in which the joining depots are members of weight 1.
+    pub(crate) fn admit_joining_depots(&self) -> Self {
+        let admit_depots =
+            |weights: &mut Vec<u16>| self.joining_depots.iter().for_each(|it| weights[usize::from(it)] = 1);
+        self.derive(|_, weights| admit_depots(weights)).expect("the keys are those of a valid committee")
+    }
+
+    /// Returns the committee without `depot`, which may be suspended or joining.
     pub fn remove_depot(&self, depot: NodeIndex) -> Result<Self, CommitteeError> {
-        self.get_index(depot)?;
-        if self.members.contains(depot) { self.suspend_depots(&[depot]) } else { Ok(self.clone()) }
+        let index = self.get_index(depot)?;
+        match self.members.contains(depot) {
+            true => self.suspend_depots(&[depot]),
+            false => self.derive(|_, weights| weights[index] = 0),
+        }
     }
 
     /// Returns the committee without the members `depots`.
@@ -169,7 +208,7 @@ impl Committee {
         let mut weights = self.weights.clone();
         for &DepotWeight { depot, weight } in depots {
             let index = self.get_index(depot)?;
-            if weight == 0 {
+            if !(1..=MAX_WEIGHT).contains(&weight) {
                 return Err(CommitteeError::InvalidWeight(index));
             }
             weights[index] = weight;
@@ -197,6 +236,14 @@ impl Committee {
         change(&mut public_keys, &mut weights);
         Self::new(public_keys, weights)
     }
+}
+
+fn count_max_faulty(member_count: usize) -> usize {
+    (member_count - 1) / 3
+}
+
+fn count_quorum(member_count: usize) -> usize {
+    (member_count + count_max_faulty(member_count)) / 2 + 1
 }
 
 impl TryFrom<CommitteeFields> for Committee {

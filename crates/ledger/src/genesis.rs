@@ -11,7 +11,7 @@ use slotledger_crypto::{Digest, NodeIndex, PublicKey, Signature};
 
 use crate::{
     AdminError, Card, Catalog, CatalogError, Committee, CommitteeError, Date, Depot, FIRST_RULE_VERSION, Item,
-    LateIssuePolicy, Officers, ProvenKey, RULE_VERSION, Recipient, Register, UtcOffset,
+    JOINING_WEIGHT, LateIssuePolicy, Officers, ProvenKey, RULE_VERSION, Recipient, Register, UtcOffset,
     admin::{check_no_negation, validate_officer_names},
     state::append_value,
 };
@@ -236,7 +236,7 @@ impl Genesis {
         parameters.catalog.validate()?;
         parameters.officers.validate()?;
         validate_officer_names(&parameters.officer_names, &parameters.officers)?;
-        if let Some(depot) = parameters.nodes.iter().position(|node| node.weight == 0) {
+        if let Some(depot) = parameters.nodes.iter().position(|node| [0, JOINING_WEIGHT].contains(&node.weight)) {
             return Err(CommitteeError::InvalidWeight(depot).into());
         }
         let (public_keys, weights) = parameters.nodes.iter().map(|node| (node.public_key, node.weight)).unzip();

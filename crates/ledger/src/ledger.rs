@@ -124,11 +124,12 @@ impl Ledger {
         self.state.get::<DepotRecord>(depot).map_or(0, |record| record.next_sequence)
     }
 
-    /// Returns `depot`'s envelope of the latest link key rotation, with the height of the block that applied it.
+    /// Returns `depot`'s envelope of the latest link key rotation, with the height of the block that applied it or,
+    /// since then, has admitted a wave.
     pub fn get_link_key_envelope(&self, depot: NodeIndex) -> Option<(u64, LinkKeyEnvelope)> {
         let record = self.state.link_key.as_ref()?;
-        // Every change of membership rotates the key, so the ciphertexts are in the order of the current members.
-        let member_rank = self.committee().members().iter().position(|member| member == depot)?;
+        // Every change of membership rotates the key, so the ciphertexts are in the order of the current recipients.
+        let member_rank = self.committee().get_link_depots().iter().position(|member| member == depot)?;
         Some((record.height, record.rotation.get_envelope(member_rank)?))
     }
 

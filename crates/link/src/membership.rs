@@ -10,6 +10,8 @@ const MIN_RECENT_US: i64 = 3 * SECOND_US;
 #[derive(Clone, Copy, Debug)]
 pub struct Membership {
     pub members: NodeSet,
+    /// They follow the members' grid. They found none, and their frames are no samples (rule W1).
+    pub joining_depots: NodeSet,
     /// At least 1, so that one member never decides alone.
     pub max_faulty: usize,
     /// A member is *recent* for this long after it was heard: one rotation, or longer in a small ring.
@@ -20,6 +22,7 @@ impl Membership {
     pub fn new(committee: &Committee) -> Self {
         Self {
             members: committee.members(),
+            joining_depots: committee.joining_depots(),
             max_faulty: committee.max_faulty().max(1),
             recent_us: MIN_RECENT_US.max(committee.node_count() as i64 * SLOT_US),
         }

@@ -93,6 +93,7 @@ export function renderWaybillLine(catalog, line) {
  */
 function renderCondition({ condition, membership }) {
   if (condition === "inactive") return createBadge("neutral", formatIdentifier(membership));
+  if (condition === "joining") return createBadge("go", "Ready to join");
   if (condition === "unknown") return createBadge("neutral", "Unknown");
   return createBadge(condition === "ok" ? "go" : "stop", CONDITION_LABELS[condition] ?? formatIdentifier(condition));
 }

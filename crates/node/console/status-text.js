@@ -17,6 +17,7 @@ const UNKNOWN_STATE_TEXT = {
 const STATE_TEXTS = {
   ready: { title: "Working", advice: "" },
   no_radio: { title: "No radio", advice: "The radio does not answer. Check its power and cable." },
+  joining: { title: "Joining", advice: "This depot can make entries once enough of the new depots are ready." },
   not_a_member: { title: "Not active", advice: "This computer belongs to no active depot. Call an officer." },
   synchronizing: {
     title: "Searching",

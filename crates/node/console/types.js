@@ -151,7 +151,7 @@
 /**
  * @typedef {object} DepotStatus
  * @property {number} depot
- * @property {"member" | "suspended" | "removed"} membership
+ * @property {"member" | "joining" | "suspended" | "removed"} membership
  * @property {string} condition
  * @property {string | null} problem
  * @property {number | null} lag_blocks

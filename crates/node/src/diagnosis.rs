@@ -30,6 +30,10 @@ pub(crate) fn diagnose_depots(ledger: &Ledger, own_depot: NodeIndex, status: Opt
             (Membership::Member, condition) if heard_nodes.contains(depot) => condition.unwrap_or(DepotCondition::Ok),
             (Membership::Member, _) if is_receiving => DepotCondition::NotHeard,
             (Membership::Member, _) => DepotCondition::Unknown,
+            (Membership::Joining, _) if status.is_some_and(|it| it.ready_depots.contains(depot)) => {
+                DepotCondition::Joining
+            }
+            (Membership::Joining, _) => DepotCondition::Inactive,
             (_, Some(condition)) if is_foreign_sender(condition) && !is_lagging => DepotCondition::EvictedTransmitting,
             _ => DepotCondition::Inactive,
         };
@@ -93,7 +97,9 @@ fn is_foreign_sender(condition: DepotCondition) -> bool {
 /// Returns the cause and the remedy, if somebody should call a depot with `condition`.
 fn describe_condition(condition: DepotCondition) -> Option<(&'static str, &'static str)> {
     Some(match condition {
-        DepotCondition::Ok | DepotCondition::Unknown | DepotCondition::Inactive => return None,
+        DepotCondition::Ok | DepotCondition::Unknown | DepotCondition::Inactive | DepotCondition::Joining => {
+            return None;
+        }
         DepotCondition::NotHeard => ("Not heard", "Have the power and the antenna checked"),
         DepotCondition::Deaf => ("Transmitting but not receiving", "Have the receiver and the antenna checked"),
         DepotCondition::Lagging => ("Behind the other depots", "If this lasts, restore a recent archive there"),
@@ -147,6 +153,12 @@ pub(crate) fn describe_local_cause(status: &Status, height: u64) -> Option<Strin
         Some(LocalFault::Unheard) => "The other depots commit, but do not hear this node, so its entries would wait. \
                                       Check this node's transmitter and antenna."
             .into(),
+        None if status.lacks_trusted_committee => {
+            "This node takes no part until its history has the committee that the .committee file beside its key names. \
+             If its height stops short of the other depots', that history is forged: empty the data directory, and \
+             restore an archive of another depot."
+                .into()
+        }
         None if !status.is_disk_lost => return None,
         None if status.voted_height > height + 1 => {
             format!(
@@ -182,6 +194,9 @@ fn summarize_state(state: State, status: &NodeStatus) -> String {
     match state {
         State::NotAMember => "This node's key is not in the committee at its height. Check index and \
                               secret_key_file, or wait for the officers' operation that adds or resumes the depot."
+            .into(),
+        State::Joining => "This node has the blocks, and waits until enough depots of its wave are ready. \
+                           `slotledger admin status` at a member lists those that are not."
             .into(),
         State::Diverged => format!(
             "This software cannot follow the ledger: {}. Install the release that the other depots run.",

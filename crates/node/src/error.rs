@@ -23,6 +23,9 @@ pub enum NodeError {
     /// The vote record or the founding marker cannot be read or written.
     #[error(transparent)]
     VoteRecord(#[from] VoteRecordError),
+    /// The trusted committee cannot be read.
+    #[error(transparent)]
+    TrustedCommittee(#[from] crate::TrustedCommitteeError),
     /// The core refused the node's identity or its stored votes.
     #[error(transparent)]
     Setup(#[from] SetupError),

@@ -29,6 +29,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod trusted_committee;
 mod vote_record;
 mod write_queue;
 
@@ -37,8 +38,10 @@ pub use error::NodeError;
 pub use frame_interceptor::{FrameInterceptor, NullInterceptor};
 pub use restore::{Loss, RestoreError, RestoreSummary, restore, restore_with_loss};
 pub use runtime::{Server, configure_allocator, run, wait_for_signal};
+pub use slotledger_core_api::TrustedCommittee;
 pub use slotledger_http_api::{Role, decode_history};
 pub use storage::{StorageError, StorageFault};
+pub use trusted_committee::{TrustedCommitteeError, write_trusted_committee};
 pub use vote_record::{
     VoteRecordError, adopt_vote_record, create_founding_marker, create_vote_record, move_founding_marker, record_join,
 };

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use slotledger_core_api::Status;
+use slotledger_crypto::Digest;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::Ledger;
 use slotledger_replica::{REVIEW_INTERVAL_US, Replica, StaleReason, View};
@@ -18,6 +19,7 @@ use crate::error::FailureSender;
 use crate::host_clock::WallClock;
 use crate::metrics::Metrics;
 use crate::storage::{Checkpoints, Reader, RunningClock, StorageError};
+use crate::trusted_committee::write_trusted_committee;
 use crate::write_queue::WriteQueue;
 
 const BOOT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -124,14 +126,28 @@ impl Shared {
         while self.driver.get_status().is_none() {
             tokio::time::sleep(BOOT_CHECK_INTERVAL).await;
         }
-        let mut views = self.view.subscribe();
+        let (mut views, mut trusted_committee) = (self.view.subscribe(), None);
         loop {
+            self.update_trusted_committee(&mut trusted_committee);
             let get_trigger = |view: &View| (view.is_recovered, view.ledger.date());
             let trigger = get_trigger(&views.borrow());
             self.review_state()?;
             let change = views.wait_for(|view| get_trigger(view) != trigger);
             let timeout = self.driver.get_wall_duration(REVIEW_INTERVAL_US).unwrap_or(BOOT_CHECK_INTERVAL);
             let _ = tokio::time::timeout(timeout, change).await;
+        }
+    }
+
+    /// Starts to store the view's trusted committee, unless it has `stored_hash`. After a failure, an earlier one stays trusted.
+    fn update_trusted_committee(&self, stored_hash: &mut Option<Digest>) {
+        let view = self.view.borrow();
+        if let Some(trusted) = view.get_trusted_committee()
+            && stored_hash.replace(trusted.history_hash) != Some(trusted.history_hash)
+        {
+            let (path, chain_id) = (self.config.secret_key_file.clone(), view.ledger.chain_id());
+            tokio::task::spawn_blocking(move || {
+                write_trusted_committee(&path, chain_id, trusted).unwrap_or_else(|error| tracing::warn!(%error))
+            });
         }
     }
 

@@ -92,6 +92,18 @@ fn published_operations_count_from_their_approval_and_dropped_ones_never() {
 }
 
 #[test]
+fn card_replacement_at_a_depot_of_a_wave_keeps_the_household() {
+    let mut chain = create_chain(RULE_VERSION);
+    chain.append_operation(create_registration(18, 3, None));
+    chain.append_wave(slotledger_crypto::SecretKey::from_seed(&[9; 32]));
+    let create_issue = |card: u64| json!({"kind": "issue", "item": "rice", "quantity": 10, "household": card});
+    chain.apply_request(0, "amina", create_issue(18));
+    chain.apply_request(4, "bao", json!({"kind": "replace_card", "household": 18, "new_card": 19}));
+    chain.apply_request(0, "amina", create_issue(19));
+    assert_eq!(get_distribution(&open_archive(chain), "2025-01"), Some((1, 3, "20".into())));
+}
+
+#[test]
 fn late_issue_has_the_size_at_its_handover() {
     let mut chain = create_chain(RULE_VERSION);
     chain.append_operation(create_registration(18, 2, None));

@@ -17,6 +17,9 @@ pub const REVIEW_INTERVAL_US: i64 = 5_000_000;
 /// Lost disks are reported once they have prevented a quorum for this long, which is twice the memory of heard nodes.
 const MIN_DISK_LACK_US: i64 = 60_000_000;
 
+/// The least time between two of a depot's reports of the ready depots.
+const READINESS_INTERVAL_US: i64 = 20_000_000;
+
 /// The fields of the core's [`Setup`](slotledger_core_api::Setup) that come from the store.
 pub struct BootState {
     /// The core's votes.
@@ -62,6 +65,8 @@ pub struct Replica {
     pub(crate) date_jump: Option<DateJump>,
     pub(crate) stock_reads: StockReads,
     announcer: RuleAnnouncer,
+    /// The monotonic time of the last report of the ready depots.
+    readiness_us: Option<i64>,
     lag_monitor: LagMonitor,
     logged_state: Option<State>,
     /// The number of consecutive reviews in which lost disks seemed to prevent a quorum.
@@ -79,6 +84,7 @@ impl Replica {
             date_jump: None,
             stock_reads: StockReads::default(),
             announcer: RuleAnnouncer::default(),
+            readiness_us: None,
             lag_monitor: LagMonitor::default(),
             logged_state: None,
             disk_lack_count: 0,
@@ -95,7 +101,7 @@ impl Replica {
         self.queue.find_submission(view, store, id)
     }
 
-    /// Logs a change of state, follows the date, and submits a due date report or rule announcement. Call it as soon as
+    /// Logs a change of state, follows the date, and submits a due date report, rule announcement or readiness report. Call it as soon as
     /// the core has booted, as soon as the view is recovered, and every [`REVIEW_INTERVAL_US`].
     pub fn review_state<S: Store>(
         &mut self,
@@ -123,7 +129,9 @@ impl Replica {
         self.log_state(view, status);
         if review.hold.is_none()
             && state != LedgerState::Stale
-            && let Some(entry) = report.or_else(|| self.announcer.poll_entry(ledger, view.depot, now_us))
+            && let Some(entry) = report
+                .or_else(|| self.announcer.poll_entry(ledger, view.depot, now_us))
+                .or_else(|| self.poll_readiness_report(view, status, now_us))
             && !self.queue.has_generated_entry(view, store)?
         {
             let submitted_unix_ms = clock.unix_ms;
@@ -138,11 +146,18 @@ impl Replica {
                 is_unknown: false,
             };
             match self.queue.create_submission(view, new_submission, submit) {
-                Ok(ticket) => tracing::info!(ticket, "date report or rule announcement submitted"),
+                Ok(ticket) => tracing::info!(ticket, "generated entry submitted"),
                 Err(refusal) => tracing::debug!(%refusal, "generated entry deferred"),
             }
         }
         Ok(review)
+    }
+
+    /// Returns this depot's report of the ready depots, if they have changed while a wave is joining (rule W2).
+    fn poll_readiness_report(&mut self, view: &View, status: &Status, now_us: i64) -> Option<EncodedEntry> {
+        let is_due = self.readiness_us.is_none_or(|time_us| now_us - time_us >= READINESS_INTERVAL_US);
+        let entry = view.ledger.create_readiness_report(view.depot, status.ready_depots);
+        entry.filter(|_| is_due && status.state == State::Ready).inspect(|_| self.readiness_us = Some(now_us))
     }
 
     /// Returns why the other depots may be far ahead, unless `view` is stale for another reason. Unlike that, it affects only

@@ -137,6 +137,12 @@ impl View {
         }
     }
 
+    /// Returns the next [`Setup::trusted_committee`](slotledger_core_api::Setup::trusted_committee), once a block has
+    /// confirmed this boot and thereby the history.
+    pub fn get_trusted_committee(&self) -> Option<slotledger_core_api::TrustedCommittee> {
+        self.is_recovered.then(|| self.ledger.committee().into())
+    }
+
     /// Returns whether officers have given the depot another key since it had the node's.
     pub fn is_key_replaced(&self) -> bool {
         self.has_held_key && !has_key(&self.ledger, self.depot, &self.public_key)

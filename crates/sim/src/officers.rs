@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use rand::Rng;
+use slotledger_core_api::TrustedCommittee;
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
-    AdminError, DepotWeight, EncodedEntry, Ledger, LinkKeyRotation, Operation, Proposal, ProvenKey,
+    AdminError, DepotWeight, EncodedEntry, Ledger, LinkKeyRotation, NewDepot, Operation, Proposal, ProvenKey,
 };
 
 use crate::simulation::{Simulation, create_officer_key};
@@ -31,6 +32,8 @@ pub enum Change {
     SetCoordinators(NodeIndex, NodeIndex),
     /// Add the first node that is outside the committee.
     AddDepot,
+    /// Add this many of the nodes outside the committee as joining depots.
+    AddDepots(usize),
 }
 
 /// A signed operation that has not been applied yet.
@@ -116,6 +119,20 @@ fn sign_change(simulation: &mut Simulation, ledger: &Ledger, change: Change) -> 
             Operation::ResumeDepots { rotation: seal_key(committee.resume_depots(&depots)?), depots }
         }
         Change::SetCoordinators(first, last) => Operation::SetCoordinators { depots: Vec::from_iter(first..=last) },
+        Change::AddDepots(count) => {
+            let hosts = &mut simulation.hosts[committee.node_count()..][..count];
+            let keys = Vec::from_iter(hosts.iter().map(|host| ProvenKey::new(&host.secret_key)));
+            let next_committee =
+                committee.add_joining_depots(&Vec::from_iter(keys.iter().map(|key| key.public_key)))?;
+            // This is what `genesis join` installs. It takes effect at each node's next boot.
+            let trusted = TrustedCommittee { history_hash: committee.hash(), committee: next_committee.clone() };
+            for host in hosts {
+                (host.trusted_committee, host.link_key) = (Some(trusted.clone()), Some(link_key.clone()));
+            }
+            let rotation = seal_key(next_committee);
+            let depots = keys.into_iter().map(|key| NewDepot { key, name: String::new() }).collect();
+            Operation::AddDepots { depots, rotation }
+        }
         Change::AddDepot => {
             let key = ProvenKey::new(&simulation.hosts[committee.node_count()].secret_key);
             Operation::AddDepot { key, rotation: seal_key(committee.add_depot(key.public_key)?) }

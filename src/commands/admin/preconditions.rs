@@ -7,8 +7,8 @@ use anyhow::{Context, bail, ensure};
 use hex::FromHex;
 use slotledger_client::Client;
 use slotledger_crypto::Digest;
-use slotledger_http_api::{DepotCondition, DepotHealth, ProposalPrediction, Signers};
-use slotledger_ledger::{Committee, Operation, Proposal};
+use slotledger_http_api::{DepotCondition, DepotHealth, ProposalPrediction, Signer, Signers};
+use slotledger_ledger::{Committee, JOINING_WEIGHT, Operation, Proposal};
 
 /// This many registrations fit in the body of a request.
 const MAX_PREDICTED_REGISTRATIONS: usize = 150;
@@ -29,7 +29,8 @@ pub fn check_chain(client: &Client, chain_id: &Digest) -> anyhow::Result<()> {
 
 pub fn fetch_committee(client: &Client) -> anyhow::Result<Committee> {
     let Signers { nodes, .. } = client.get_committee()?;
-    let (public_keys, weights) = nodes.into_iter().map(|node| (node.public_key, node.weight)).unzip();
+    let get_weight = |node: &Signer| if node.is_joining { JOINING_WEIGHT } else { node.weight };
+    let (public_keys, weights) = nodes.iter().map(|node| (node.public_key, get_weight(node))).unzip();
     Ok(Committee::new(public_keys, weights)?)
 }
 
@@ -90,7 +91,7 @@ pub fn check_quorum(client: &Client, proposals: &[Proposal]) -> anyhow::Result<(
         ensure!(
             Instant::now() < deadline,
             "after this {}, a commit needs {} of {} depots, but only {} of them take part now, so nothing would commit. \
-             These do not take part: {}. Make one change at a time, and start each depot's node before the next",
+             These do not take part: {}. Make one change at a time, or add depots with add-depots",
             name_proposals(proposals),
             next_committee.quorum(),
             next_committee.members().len(),

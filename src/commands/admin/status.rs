@@ -1,6 +1,6 @@
 //! `slotledger admin status`.
 
-use slotledger_ledger::{AdminView, Labels};
+use slotledger_ledger::{AdminView, Labels, WaveView};
 
 use crate::connection::ConnectionArguments;
 use crate::output::{print_json, print_line};
@@ -22,8 +22,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return print_json(&reply);
     }
     print_line(format!("height {}", reply.height))?;
-    let AdminView { officers, officer_names, next_nonce, registered_count, scheduled, results, coordinators, .. } =
-        reply.content;
+    let AdminView {
+        officers, officer_names, next_nonce, registered_count, scheduled, results, coordinators, wave, ..
+    } = reply.content;
     print_line(format!(
         "{} of {} officers must sign: {}",
         officers.threshold,
@@ -35,6 +36,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if !coordinators.is_empty() {
         let names = Vec::from_iter(coordinators.into_iter().map(|depot| catalog.get_depot_name(depot)));
         print_line(format!("coordinators: {}", names.join(", ")))?;
+    }
+    if let Some(WaveView { joining_depots, ready_depots, required_count }) = wave {
+        let (joining_count, ready_count) = (joining_depots.len(), ready_depots.len());
+        print_line(format!(
+            "{joining_count} depots are joining; they enter once {required_count} depots, members included, are ready, and {ready_count} are"
+        ))?;
+        let names =
+            Vec::from_iter(joining_depots.difference(&ready_depots).iter().map(|it| catalog.get_depot_name(it)));
+        print_line(format!(
+            "joining and not ready: {}",
+            if names.is_empty() { "none".to_owned() } else { names.join(", ") }
+        ))?;
     }
     for result in results {
         let outcome = result.error.map_or("applied".to_owned(), |error| format!("dropped ({error})"));

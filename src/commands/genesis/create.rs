@@ -11,7 +11,7 @@ use slotledger_ledger::{
     Catalog, Date, Depot, Genesis, GenesisParameters, Item, LateIssuePolicy, Recipient, UtcOffset,
 };
 
-use super::key_files::{pair_depot_keys, read_officer_keys};
+use super::key_files::{pair_depot_keys, read_named_keys};
 use crate::commands::import::FormatArguments;
 use crate::output::{print_json, print_table};
 
@@ -84,7 +84,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let coordinators = arguments.coordinators.iter().map(find_depot).collect::<Result<_, _>>()?;
     let household_count = households.len();
     let depot_names = Vec::from_iter(catalog.depots.iter().map(|depot| format!(" ({})", depot.name)));
-    let (officer_keys, officer_names) = read_officer_keys(&arguments.officer_key_paths)?;
+    let (officer_keys, officer_names) = read_named_keys(&arguments.officer_key_paths)?;
     let genesis = Genesis::from_parameters(GenesisParameters {
         name: arguments.name,
         start_date: arguments.start_date,

@@ -7,11 +7,10 @@ use anyhow::Context;
 use serde_json::json;
 use slotledger_ceremony::files::read_json;
 use slotledger_ceremony::{
-    NODE_CONFIG_FILE, NodeSettings, SealedLinkKey, compute_fingerprint, create_node_directory, read_secret_key,
-    update_node_directory,
+    NODE_CONFIG_FILE, NodeSettings, SealedLinkKey, create_node_directory, read_secret_key, update_node_directory,
 };
 use slotledger_ledger::Genesis;
-use slotledger_node::{Config, record_join};
+use slotledger_node::{Config, TrustedCommittee, record_join, write_trusted_committee};
 
 use crate::output::{print_diagnostic, print_json, print_table};
 
@@ -84,11 +83,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
              node of this ledger has ever run, start each with `--resume-height 0`.",
         );
     }
-    let fingerprint = compute_fingerprint(&genesis.chain_id(), sealed_link_key.committee(), &link_key);
+    let mut name = genesis.catalog().get_depot_name(index);
+    if let Some(origin) = &sealed_link_key.origin {
+        let trusted =
+            TrustedCommittee { history_hash: origin.committee_hash, committee: sealed_link_key.committee().clone() };
+        write_trusted_committee(&absolute(&arguments.secret_key_path)?, genesis.chain_id(), trusted)?;
+        name = origin.depot_names.get(usize::from(index)).filter(|name| !name.is_empty()).cloned().unwrap_or(name);
+    }
+    let fingerprint = sealed_link_key.compute_fingerprint(&genesis.chain_id(), &link_key);
     let config_file = config_path.display().to_string();
     if arguments.json {
-        return print_json(&json!({"depot": index, "fingerprint": fingerprint, "config_file": config_file}));
+        return print_json(
+            &json!({"depot": index, "name": name, "fingerprint": fingerprint, "config_file": config_file}),
+        );
     }
-    let rows = [("depot", index.to_string()), ("fingerprint", fingerprint), ("configuration", config_file)];
+    let rows =
+        [("depot", index.to_string()), ("name", name), ("fingerprint", fingerprint), ("configuration", config_file)];
     print_table(rows.map(|(name, value)| [name.to_owned(), value]))
 }

@@ -6,6 +6,9 @@ use anyhow::{Context, ensure};
 use slotledger_ceremony::read_public_key;
 use slotledger_ledger::{Depot, ProvenKey};
 
+/// The manual's `keygen` commands give every key file one of these names.
+const ANONYMOUS_STEMS: [&str; 2] = ["node", "officer"];
+
 /// One argument that names a key: `FILE` or `NAME=FILE`.
 struct KeyFile {
     name: Option<String>,
@@ -61,16 +64,19 @@ pub fn pair_depot_keys(arguments: &[PathBuf], depots: &mut Vec<Depot>) -> anyhow
     Ok(keys.into_iter().map(|key| key.path).collect())
 }
 
-/// Returns the keys in `arguments` and their officers' names: the stated ones, or else the files' stems if those are
-/// distinct. There are no names if no officer has one.
-pub fn read_officer_keys(arguments: &[PathBuf]) -> anyhow::Result<(Vec<ProvenKey>, Vec<String>)> {
+/// Returns the keys in `arguments` and their holders' names: the stated one, or else the file's stem or its directory's
+/// name if no other file has that. There are no names if no holder has one.
+pub fn read_named_keys(arguments: &[PathBuf]) -> anyhow::Result<(Vec<ProvenKey>, Vec<String>)> {
     let files = Vec::from_iter(arguments.iter().map(|argument| KeyFile::parse(argument)));
-    let labels = Vec::from_iter(files.iter().map(|file| file.list_labels().into_iter().next().unwrap_or_default()));
-    let is_distinct =
-        |label: &&String| labels.iter().filter(|other| other.to_lowercase() == label.to_lowercase()).count() == 1;
-    let get_name = |(file, label): (&KeyFile, &String)| file.name.as_ref().or(Some(label).filter(is_distinct)).cloned();
-    let names = Vec::from_iter(files.iter().zip(&labels).map(get_name));
     let keys = files.iter().map(|file| read_public_key(&file.path)).collect::<Result<_, _>>()?;
+    let labels = Vec::from_iter(files.iter().flat_map(KeyFile::list_labels).map(|label| label.to_lowercase()));
+    let is_name = |label: &String| {
+        !ANONYMOUS_STEMS.contains(&&**label)
+            && !label.bytes().all(|byte| byte.is_ascii_digit())
+            && labels.iter().filter(|&other| *other == label.to_lowercase()).count() == 1
+    };
+    let get_name = |file: &KeyFile| file.name.clone().or_else(|| file.list_labels().into_iter().find(is_name));
+    let names = Vec::from_iter(files.iter().map(get_name));
     let has_names = names.iter().any(Option::is_some);
     Ok((keys, names.into_iter().filter(|_| has_names).map(Option::unwrap_or_default).collect()))
 }

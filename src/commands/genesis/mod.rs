@@ -4,7 +4,7 @@ mod create;
 mod join;
 mod key_files;
 
-pub use key_files::read_officer_keys;
+pub use key_files::read_named_keys;
 
 /// Start a ledger from public keys, or configure a depot's node for one
 #[derive(clap::Args)]

@@ -7,3 +7,4 @@ pub mod segment;
 pub(crate) mod segment_cache;
 pub(crate) mod segment_queue;
 pub(crate) mod state_sync;
+pub mod trusted_committee;

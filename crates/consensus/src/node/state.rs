@@ -16,6 +16,7 @@ use crate::catch_up::network_height::NetworkHeight;
 use crate::catch_up::segment_cache::SegmentCache;
 use crate::catch_up::segment_queue::SegmentQueue;
 use crate::catch_up::state_sync::StateSync;
+use crate::catch_up::trusted_committee::CommitteeTrust;
 use crate::chain::{AttestedBlock, Candidate, Chain};
 use crate::dissemination::objects::Dissemination;
 use crate::election::candidacy::Candidacy;
@@ -104,6 +105,7 @@ pub struct Node {
     pub(super) chain: Chain,
     pub(super) vote_log: VoteLog,
     pub(super) early_vote: EarlyVoteTimer,
+    pub(super) committee_trust: CommitteeTrust,
     pub(super) height_proofs: HeightProofs,
     pub(super) proposals: Proposals,
     pub(super) candidacy: Candidacy,
@@ -143,6 +145,8 @@ impl Node {
         let timing = Timing::new(radio, link.ring_size());
         let queue = PendingQueue::new(index, &ledger, setup.pending_entries, setup.is_last_sender);
         let state_sync = StateSync::new(Downloader::resume(&setup.download, &ledger, scheme.clone(), options, now_us));
+        let mut committee_trust =
+            CommitteeTrust::new(setup.trusted_committee.as_ref(), &ledger, &*setup.block_store, &options);
         let mut chain = Chain::new(ledger, setup.block_store, options)?;
         if let Some((block, attestation)) = block.zip(attestation) {
             let candidate = Candidate::execute(chain.ledger(), block)
@@ -153,6 +157,14 @@ impl Node {
             Signer::new(index, secret_key, scheme),
             Recovery::new(index, rng.random(), disk_state, voted_height, &options),
         );
+        let lacks_blocks = committee_trust.is_awaited() || !signer.has_key_in(chain.ledger().committee());
+        // A node whose key was replaced has the trusted committee's history, and a later committee.
+        if let Some(trusted) = setup.trusted_committee.filter(|it| lacks_blocks && signer.has_key_in(&it.committee))
+            && (committee_trust.is_awaited() || trusted.history_hash != trusted.committee.hash())
+        {
+            link.install_committee(&trusted.committee, now);
+            committee_trust.is_installed = true;
+        }
         let mut mempool = Mempool::new(index, queue, recovery, now);
         vote_log.check_stored_certificates(&chain, &signer, mempool.recovery_mut());
         Ok(Self {
@@ -169,6 +181,7 @@ impl Node {
             chain,
             vote_log,
             early_vote: EarlyVoteTimer::new(now),
+            committee_trust,
             height_proofs: HeightProofs::default(),
             proposals: Proposals::default(),
             candidacy: Candidacy::new(index, now),

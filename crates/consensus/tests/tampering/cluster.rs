@@ -120,6 +120,7 @@ impl Cluster {
             .for_each(|certified| ledger.apply(ledger.execute(&certified.block).unwrap()));
         self.boot_count += 1;
         let setup = Setup {
+            trusted_committee: None,
             index: index.into(),
             secret_key: SecretKey::from_seed(&[index; 32]),
             link_key: LinkKey([7; 16]),

@@ -72,6 +72,11 @@ impl Describer<'_> {
                 format!("{} signs with {} from then on; {NEW_LINK_KEY}", self.name_depot(*depot), name_key(key))
             }
             Operation::AddDepot { key, .. } => format!("add a depot with {}; {NEW_LINK_KEY}", name_key(key)),
+            Operation::AddDepots { depots, .. } => format!(
+                "add {}, which become members together once enough are ready: {}; {NEW_LINK_KEY}",
+                count_nouns(depots.len() as u64, "depot"),
+                Vec::from_iter(depots.iter().map(|depot| name_holder(Some(&depot.name), &depot.key))).join(", ")
+            ),
             Operation::RemoveDepot { depot, .. } => {
                 format!("remove {} permanently; {NEW_LINK_KEY}", self.name_depot(*depot))
             }

@@ -125,7 +125,7 @@ impl Officers {
     }
 }
 
-/// A new link key, encrypted to each member of a committee.
+/// A new link key, encrypted to each member and joining depot of a committee.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinkKeyRotation {
@@ -134,7 +134,7 @@ pub struct LinkKeyRotation {
     recipients_hash: Digest,
     #[serde(with = "crate::compact")]
     ephemeral_key: PublicKey,
-    /// One ciphertext for each member, in ascending order of depot.
+    /// One ciphertext for each of them, in ascending order of depot.
     #[serde(with = "crate::compact")]
     ciphertexts: Vec<u8>,
 }
@@ -159,7 +159,7 @@ impl LinkKeyRotation {
 
     pub(crate) fn validate(&self, committee: &Committee) -> Result<(), AdminError> {
         if self.recipients_hash != hash_recipients(committee)
-            || self.ciphertexts.len() != committee.members().len() * CIPHERTEXT_BYTES
+            || self.ciphertexts.len() != committee.get_link_depots().len() * CIPHERTEXT_BYTES
         {
             return Err(AdminError::Invalid("the link key was not sealed to the resulting committee".to_owned()));
         }
@@ -168,7 +168,7 @@ impl LinkKeyRotation {
 }
 
 fn iter_member_keys(committee: &Committee) -> impl Iterator<Item = &PublicKey> {
-    committee.members().iter().map(|depot| &committee.public_keys()[usize::from(depot)])
+    committee.get_link_depots().iter().map(|depot| &committee.public_keys()[usize::from(depot)])
 }
 
 fn hash_recipients(committee: &Committee) -> Digest {

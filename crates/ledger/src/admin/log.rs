@@ -40,6 +40,7 @@ impl OperationLog {
             AdminMessage::SignedProposal { body, .. } => {
                 return Some(Authorization { proposals: vec![Proposal::from_body(body).ok()?], is_bundle: false });
             }
+            AdminMessage::Readiness(_) => return None,
             AdminMessage::SignedBundle { body, .. } => Some(body.to_vec()),
             AdminMessage::Publication { tag, body } => self.bodies.insert((depot, tag), body.to_vec()).and(None),
             AdminMessage::Withdrawal { tag } => self.bodies.remove(&(depot, tag)).and(None),

@@ -1,6 +1,6 @@
 //! The messages that the fragments of `admin` entries concatenate to.
 
-use slotledger_crypto::Aggregate;
+use slotledger_crypto::{Aggregate, NodeSet};
 
 use super::{AdminError, publication::Approval};
 use crate::{
@@ -17,6 +17,7 @@ const KIND_SIGNED_BUNDLE: u8 = 2;
 const KIND_PUBLICATION: u8 = 3;
 const KIND_APPROVAL: u8 = 4;
 const KIND_WITHDRAWAL: u8 = 5;
+const KIND_READINESS: u8 = 6;
 
 /// A message whose `body` is not decoded yet. Decoding many keys is slow, so the ledger verifies signatures first.
 pub(crate) enum AdminMessage<'a> {
@@ -40,6 +41,15 @@ pub(crate) enum AdminMessage<'a> {
     Withdrawal {
         tag: u64,
     },
+    /// The members and joining depots that the submitting depot finds ready. Its node generates it.
+    Readiness(NodeSet),
+}
+
+impl Fragment {
+    /// Returns whether the fragment is a node's report of the depots that are ready.
+    pub(crate) fn is_readiness_report(&self) -> bool {
+        self.last_index == 0 && self.data.first() == Some(&KIND_READINESS)
+    }
 }
 
 impl<'a> AdminMessage<'a> {
@@ -57,6 +67,7 @@ impl<'a> AdminMessage<'a> {
             KIND_WITHDRAWAL => {
                 Self::Withdrawal { tag: u64::from_be_bytes(body.try_into().map_err(|_| AdminError::Malformed)?) }
             }
+            KIND_READINESS => Self::Readiness(NodeSet::from_bitmap(body).ok_or(AdminError::Malformed)?),
             _ => return Err(AdminError::Malformed),
         })
     }
@@ -73,7 +84,7 @@ impl<'a> AdminMessage<'a> {
         Ok(bytes.chunks(MAX_FRAGMENT_BYTES).zip(0..=last_index).map(create_request).collect())
     }
 
-    fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         let encode_signed = |kind, aggregate, body| {
             let mut bytes = vec![kind];
             write_aggregate(aggregate, &mut bytes);
@@ -84,6 +95,10 @@ impl<'a> AdminMessage<'a> {
             Self::SignedProposal { aggregate, body } => encode_signed(KIND_SIGNED_PROPOSAL, aggregate, body),
             Self::SignedBundle { aggregate, body } => encode_signed(KIND_SIGNED_BUNDLE, aggregate, body),
             Self::Publication { tag, body } => [&[KIND_PUBLICATION], &tag.to_be_bytes()[..], body].concat(),
+            Self::Readiness(depots) => {
+                let bit_count = depots.iter().last().map_or(0, |depot| usize::from(depot) + 1);
+                [vec![KIND_READINESS], depots.to_bitmap(bit_count)].concat()
+            }
             Self::Approval(approval) => [vec![KIND_APPROVAL], encode_value(approval)].concat(),
             Self::Withdrawal { tag } => [&[KIND_WITHDRAWAL], &tag.to_be_bytes()[..]].concat(),
         }

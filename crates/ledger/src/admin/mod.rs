@@ -22,7 +22,7 @@ pub use self::{
     labels::{ItemLabel, Labels, LabelsHash},
     log::{Authorization, OperationLog},
     message::MAX_OPERATION_BYTES,
-    operation::{DepotLimits, DepotWeight, Operation, Registration},
+    operation::{DepotLimits, DepotWeight, NewDepot, Operation, Registration},
     proposal::{Proposal, SignedProposal},
     publication::{Fingerprint, MAX_PUBLICATIONS_PER_DEPOT, PUBLICATION_LIFETIME_DAYS, Publication},
     update::{CurrentSettings, ItemUpdate, UPDATE_RULE_VERSION, Update},

@@ -66,6 +66,16 @@ pub struct DepotWeight {
     pub weight: u16,
 }
 
+/// A depot that officers add.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewDepot {
+    /// Its node's key.
+    pub key: ProvenKey,
+    /// Its name, or an empty string for none.
+    pub name: String,
+}
+
 /// An administrative change. New variants are appended, because signed bytes refer to them by position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr, strum::VariantNames)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -239,6 +249,13 @@ pub enum Operation {
         /// Their names, in the same order.
         names: Vec<String>,
     },
+    /// Adds joining depots with the next indexes and no stock. It needs rule version 4.
+    AddDepots {
+        /// The depots.
+        depots: Vec<NewDepot>,
+        /// The link key, sealed to [`Committee::add_joining_depots`].
+        rotation: LinkKeyRotation,
+    },
 }
 
 impl Operation {
@@ -267,7 +284,10 @@ impl Operation {
     pub fn get_rule_version(&self) -> u32 {
         match self {
             Self::Update(update) => update.get_rule_version(),
-            Self::MoveStatedStock { .. } | Self::SetCoordinators { .. } | Self::SetNamedOfficers { .. } => 4,
+            Self::MoveStatedStock { .. }
+            | Self::SetCoordinators { .. }
+            | Self::SetNamedOfficers { .. }
+            | Self::AddDepots { .. } => 4,
             _ if self.is_released() => FIRST_RULE_VERSION,
             _ => 2,
         }
@@ -295,6 +315,7 @@ impl Operation {
             | Self::SetLateIssues(_)
             | Self::SetDepotLimits(_)
             | Self::SetCoordinators { .. }
+            | Self::AddDepots { .. }
             | Self::SetNamedOfficers { .. }
             | Self::Update(_) => false,
             _ => true,
@@ -329,6 +350,7 @@ impl Operation {
         match self {
             Self::ReplaceKey { rotation, .. }
             | Self::AddDepot { rotation, .. }
+            | Self::AddDepots { rotation, .. }
             | Self::RemoveDepot { rotation, .. }
             | Self::SuspendDepots { rotation, .. }
             | Self::ResumeDepots { rotation, .. }
@@ -343,6 +365,10 @@ impl Operation {
             Self::SetWeight { depot, weight } => committee.set_weight(*depot, *weight)?,
             Self::ReplaceKey { depot, key, .. } => committee.replace_key(*depot, key.verify()?)?,
             Self::AddDepot { key, .. } => committee.add_depot(key.verify()?)?,
+            Self::AddDepots { depots, .. } => {
+                let public_keys = depots.iter().map(|depot| depot.key.verify()).collect::<Result<Vec<_>, _>>()?;
+                committee.add_joining_depots(&public_keys)?
+            }
             Self::RemoveDepot { depot, .. } => committee.remove_depot(*depot)?,
             Self::SuspendDepots { depots, .. } => committee.suspend_depots(depots)?,
             Self::ResumeDepots { depots, .. } => committee.resume_depots(depots)?,

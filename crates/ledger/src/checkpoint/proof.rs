@@ -41,10 +41,9 @@ struct ChangedDepot {
 impl CommitteeChange {
     /// Describes the block of `proof`, which replaced `previous` with `next`.
     pub fn new(proof: CommitProof, previous: &Committee, next: &Committee) -> Self {
-        let depots = (0..).zip(next.public_keys()).filter_map(|(index, key)| {
-            let weight = next.get_weight(index);
-            let is_unchanged =
-                previous.public_keys().get(usize::from(index)) == Some(key) && previous.get_weight(index) == weight;
+        let depots = (0..).zip(next.public_keys().iter().zip(next.weights())).filter_map(|(index, (key, &weight))| {
+            let is_unchanged = previous.public_keys().get(usize::from(index)) == Some(key)
+                && previous.weights()[usize::from(index)] == weight;
             (!is_unchanged).then(|| ChangedDepot { index, public_key: key.to_bytes().to_vec(), weight })
         });
         Self { proof, depots: depots.collect() }

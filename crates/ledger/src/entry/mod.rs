@@ -398,7 +398,7 @@ impl Entry {
     /// Returns whether a node generates entries of this kind by itself, without a client's request.
     pub fn is_system(&self) -> bool {
         match self {
-            Self::Admin(fragment) => fragment.get_announced_rule_version().is_some(),
+            Self::Admin(fragment) => fragment.get_announced_rule_version().is_some() || fragment.is_readiness_report(),
             _ => self.is_date_report() || matches!(self, Self::Boot { .. }),
         }
     }

@@ -14,6 +14,8 @@ use crate::{
 pub enum DepotStatus {
     /// It signs and submits.
     Active,
+    /// Officers added it, and it waits for its wave to enter.
+    Joining,
     /// Officers suspended it, and can resume it.
     Suspended,
     /// Officers removed it permanently.
@@ -60,22 +62,23 @@ pub struct FlagView {
 }
 
 impl Ledger {
-    /// Returns every depot that has ever been a member, by index.
+    /// Returns every depot that has ever been added, by index.
     pub fn get_depots(&self) -> Vec<DepotView> {
         let reports = self.get_date_status().reports;
-        let describe_depot = |(depot, &weight)| DepotView {
+        let describe_depot = |depot| DepotView {
             depot,
             name: self.catalog().get_depot_name(depot),
             status: match self.state.get::<SuspendedDepot>(depot) {
                 Some(_) => DepotStatus::Suspended,
-                None if weight > 0 => DepotStatus::Active,
+                None if self.committee().members().contains(depot) => DepotStatus::Active,
+                None if self.committee().joining_depots().contains(depot) => DepotStatus::Joining,
                 None => DepotStatus::Removed,
             },
-            weight,
+            weight: self.committee().get_weight(depot),
             reported_date: reports.get(&depot).copied().flatten().filter(|&date| date != self.date()),
             rule_version: self.get_announced_rule_version(depot).unwrap_or(self.rule_version()),
         };
-        (0..).zip(self.committee().weights()).map(describe_depot).collect()
+        (0..self.committee().node_count() as NodeIndex).map(describe_depot).collect()
     }
 
     /// Returns the open flags of `depot`, or of all depots, by depot and age.

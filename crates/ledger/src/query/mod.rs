@@ -5,6 +5,7 @@ mod dates;
 mod depots;
 mod households;
 mod proposals;
+mod waves;
 mod waybills;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ pub use self::{
     depots::{DepotStatus, DepotView, FlagView},
     households::{AllowanceView, CardStatus, HouseholdView},
     proposals::{DecidedProposal, PendingProposal},
+    waves::WaveView,
     waybills::{WaybillLineView, WaybillView},
 };
 use crate::{
@@ -133,6 +135,9 @@ pub struct AdminView {
     #[serde(default)]
     #[schema(value_type = Vec<u16>)]
     pub coordinators: Vec<NodeIndex>,
+    /// The depots that are joining, or null.
+    #[serde(default)]
+    pub wave: Option<WaveView>,
     /// The `effective_height` for a proposal with `next_nonce` that applies at once. It is above 0 only for the first
     /// operation after an upgrade to rule version 3.
     #[serde(default, skip_serializing_if = "is_zero")]
@@ -257,6 +262,7 @@ impl Ledger {
                 .collect(),
             depot_limits: self.state.settings.depot_limits,
             coordinators: self.list_coordinators(),
+            wave: self.get_wave(),
             min_effective_height: if self.rule_version() == 3 {
                 self.create_executor().get_min_effective_height()
             } else {

@@ -109,6 +109,7 @@ impl Executor<'_> {
             }
             AdminMessage::Publication { tag, body } => self.publish_body(tag, body),
             AdminMessage::Approval(approval) => self.approve_publication(&approval),
+            AdminMessage::Readiness(depots) => self.record_readiness(depots),
             AdminMessage::Withdrawal { tag } => self.withdraw_publication(tag),
         }
     }

@@ -64,7 +64,7 @@ impl Executor<'_> {
         let is_suspended = |executor: &Self, depot| executor.transaction.get::<SuspendedDepot>(depot).is_some();
         match *operation {
             Operation::ReplaceKey { depot, .. } | Operation::RemoveDepot { depot, .. }
-                if !self.committee.members().contains(depot) && !is_suspended(self, depot) =>
+                if !self.committee.get_link_depots().contains(depot) && !is_suspended(self, depot) =>
             {
                 return Err(CommitteeError::NotMember(depot).into());
             }
@@ -116,6 +116,7 @@ impl Executor<'_> {
             let record = LinkKeyRecord { height: self.height, rotation: rotation.clone() };
             self.transaction.put((), &record);
             self.link_key = Some(Arc::new(record));
+            self.delete_readiness_reports();
         }
         self.transaction.put((), &committee);
         self.committee = Arc::new(committee);

@@ -37,6 +37,7 @@ mod stock;
 mod transfers;
 mod undo_depots;
 mod version;
+mod waves;
 mod waybills;
 
 use std::sync::Arc;
@@ -240,6 +241,7 @@ impl<'a> Executor<'a> {
         }
         observe(&mut self, entry_count);
         self.apply_scheduled_operations();
+        self.admit_ready_wave();
         let is_committee_changed = !Arc::ptr_eq(&self.committee, &self.parent.committee);
         if !self.has_released_rules() {
             if is_committee_changed && self.has_version_4_rules() {

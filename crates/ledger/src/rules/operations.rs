@@ -90,6 +90,7 @@ impl Executor<'_> {
                 }
                 self.transaction.put((), &Coordinators(depots.clone()));
             }
+            Operation::AddDepots { depots, .. } => self.add_joining_depots(operation, depots)?,
             Operation::SetWeight { .. }
             | Operation::ReplaceKey { .. }
             | Operation::AddDepot { .. }

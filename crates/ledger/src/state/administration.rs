@@ -1,7 +1,7 @@
 //! The records of administration from rule version 4.
 
 use serde::{Deserialize, Serialize};
-use slotledger_crypto::{Digest, NodeIndex};
+use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 
 use crate::{Card, Fingerprint, LotCode, Publication};
 
@@ -62,3 +62,7 @@ pub(crate) enum Subject {
     Allowance(Card, String),
     Scheduled(u64),
 }
+
+/// The depots that this member has last reported as ready, while a wave is joining.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ReadinessReport(pub NodeSet);

@@ -9,8 +9,8 @@ use super::{
     BundleRecord, CancelledArrivals, CardRecord, ClearedUsages, Coordinators, CorrectedReport, CountEffects,
     CountHistory, CountRulesStart, DateHistory, DateJumps, DateRecord, Decision, EmptiedLots, ExternalChanges,
     FormerActivity, ItemHistory, LastCounts, LastRestart, LotHistory, LotHistoryStart, OfficerNames, PrecedingCount,
-    PublicationRecord, PublishedBody, Reassignment, RecallDates, Record, RefundedRanges, ReplacementChange,
-    ReplacementOrigin, SettingValue, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
+    PublicationRecord, PublishedBody, ReadinessReport, Reassignment, RecallDates, Record, RefundedRanges,
+    ReplacementChange, ReplacementOrigin, SettingValue, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -106,6 +106,7 @@ define_tables! {
     PublicationRecord: (NodeIndex, u64),
     PublishedBody: (NodeIndex, u64),
     Decision: u64,
+    ReadinessReport: NodeIndex,
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.

@@ -40,5 +40,6 @@ mod stock_moves;
 mod sums;
 mod valley;
 mod versions;
+mod waves;
 mod withdrawn_cards;
 mod workload;

@@ -96,7 +96,8 @@ impl Keyring {
     /// Answers some of the requests. Only the ledger's key is ever granted, and only to members of the same ledger's
     /// `committee`: any other key may be later than an eviction that this node has not seen.
     pub fn create_grant(&mut self, now: LocalTime, committee: &Committee, rng: &mut impl Rng) -> Option<KeyGrant> {
-        self.requests.retain(|member, time| now - *time < REQUEST_LIFETIME_US && committee.members().contains(*member));
+        self.requests
+            .retain(|member, time| now - *time < REQUEST_LIFETIME_US && committee.get_link_depots().contains(*member));
         let cipher = self.ciphers.get(&Source::Ledger).filter(|_| !self.requests.is_empty())?;
         let (key, key_id) = (cipher.key.0, cipher.key_id);
         let recipients = self.requests.keys().copied().choose_multiple(rng, MAX_GRANT_RECIPIENT_COUNT);

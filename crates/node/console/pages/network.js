@@ -101,7 +101,7 @@ function createTechnicalDetails(catalog) {
  * @returns {number} Depots with a problem come first, and inactive ones last.
  */
 function getSortKey({ condition }) {
-  return ["ok", "inactive"].indexOf(condition);
+  return ["ok", "joining", "inactive"].indexOf(condition);
 }
 
 /**

@@ -179,6 +179,7 @@ pub(super) async fn get_committee(reading: ReadSnapshot) -> ReadReply<Signers> {
         index,
         public_key,
         is_member: committee.members().contains(index),
+        is_joining: committee.joining_depots().contains(index),
         weight: committee.get_weight(index),
     });
     reading.create_reply(Signers { quorum: committee.quorum(), nodes: nodes.collect() })

@@ -181,6 +181,16 @@ impl<W: Write> Chain<W> {
         self.secret_keys.push(secret_key);
     }
 
+    /// Adds a joining depot to the ledger and to `secret_keys`, and appends the reports that admit it.
+    pub fn append_wave(&mut self, secret_key: SecretKey) {
+        let committee = self.ledger().committee().add_joining_depots(&[secret_key.public_key()]).unwrap();
+        let depots = vec![slotledger_ledger::NewDepot { key: ProvenKey::new(&secret_key), name: String::new() }];
+        self.append_operation(Operation::AddDepots { depots, rotation: create_rotation(&committee) });
+        self.secret_keys.push(secret_key);
+        let report = self.ledger().create_readiness_report(0, committee.get_link_depots()).unwrap();
+        self.append_entries(committee.members().iter().map(|depot| (depot, report.clone())).collect(), true);
+    }
+
     fn sign_execution(&self, execution: &Execution, signers: NodeSet) -> Signature {
         let Execution { header, block_hash, state_root, .. } = execution;
         let message = get_finalize_message(&self.ledger().chain_id(), header.height, 0, block_hash, state_root);

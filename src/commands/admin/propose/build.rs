@@ -9,12 +9,12 @@ use slotledger_client::Client;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
     AdminError, AdminView, BUNDLE_RULE_VERSION, Card, CardStatus, Catalog, CurrentSettings, DepotWeight,
-    FIRST_RULE_VERSION, HouseholdView, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
+    FIRST_RULE_VERSION, HouseholdView, NewDepot, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
 };
 
 use super::change::Change;
 use super::draft::Draft;
-use crate::commands::genesis::read_officer_keys;
+use crate::commands::genesis::read_named_keys;
 
 /// Resolves the names and quantities in `change`, which follows the operations of `draft`.
 pub fn build_operation(
@@ -43,7 +43,7 @@ pub fn build_operation(
     let find_unremoved_depot = |text: &str| {
         let depot = find_depot(text)?;
         ensure!(
-            committee.members().contains(depot) || find_suspension(depot).is_ok(),
+            committee.get_link_depots().contains(depot) || find_suspension(depot).is_ok(),
             "depot {depot} is not a committee member"
         );
         Ok(depot)
@@ -145,7 +145,7 @@ pub fn build_operation(
         }
         Change::SetUtcOffset { utc_offset } => Operation::Update(Update::SetUtcOffset { utc_offset }),
         Change::SetOfficers { threshold, public_key_files } => {
-            let (keys, names) = read_officer_keys(&public_key_files)?;
+            let (keys, names) = read_named_keys(&public_key_files)?;
             match names.is_empty() || view.rule_version < BUNDLE_RULE_VERSION {
                 true => Operation::SetOfficers { threshold, keys },
                 false => Operation::SetNamedOfficers { threshold, keys, names },
@@ -173,6 +173,14 @@ pub fn build_operation(
             let key: ProvenKey = read_json(&node.public_key_file)?;
             let rotation = rotate_link_key(committee.add_depot(key.verify()?)?, Some(&node.link_keys_path));
             Operation::AddDepot { key, rotation }
+        }
+        Change::AddDepots { public_key_files, link_keys_path } => {
+            let (keys, mut names) = read_named_keys(&public_key_files)?;
+            names.resize(keys.len(), String::new());
+            let next_committee =
+                committee.add_joining_depots(&Vec::from_iter(keys.iter().map(|key| key.public_key)))?;
+            let depots = keys.into_iter().zip(names).map(|(key, name)| NewDepot { key, name }).collect();
+            Operation::AddDepots { depots, rotation: rotate_link_key(next_committee, Some(&link_keys_path)) }
         }
         Change::RemoveDepot { depot } => {
             let depot = find_unremoved_depot(&depot)?;

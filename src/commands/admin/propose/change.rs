@@ -127,7 +127,16 @@ pub enum Change {
         #[command(flatten)]
         node: NewNodeArguments,
     },
-    /// Add a depot with the next index
+    /// Add joining depots, which become members together once enough of their nodes have caught up
+    AddDepots {
+        /// The nodes' .pub files. Each file or its directory has the depot's name, unless NAME= states it
+        #[arg(value_name = "[NAME=]FILE", required = true)]
+        public_key_files: Vec<PathBuf>,
+        /// The file to create for `genesis join` at the new nodes; it holds the link key, sealed to each depot
+        #[arg(long = "link-keys", value_name = "FILE")]
+        link_keys_path: PathBuf,
+    },
+    /// Add one depot, which counts toward the quorum at once
     AddDepot(NewNodeArguments),
     /// Name a depot
     SetDepotName { depot: String, name: String },

@@ -6,3 +6,4 @@ mod proofs;
 mod recovery;
 mod report;
 mod status;
+mod waves;

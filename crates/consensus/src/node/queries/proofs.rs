@@ -36,6 +36,7 @@ impl Node {
         self.get_claimed_rotation() > self.get_proven_height()
             && self.count_slots_since(progress_time) > self.timing.get_entry_timeout_slots() / 2
             && self.state_sync.get_request(self.now).is_none()
+            && (!self.committee_trust.is_installed || self.schedule().is_none() || self.has_missed_plans())
     }
 
     /// Returns whether the wait for a proof has ended, and the node hears enough members that a quorum may form.

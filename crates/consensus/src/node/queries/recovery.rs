@@ -6,13 +6,14 @@ use crate::wire::Position;
 const MIN_UNANIMOUS_PEER_COUNT: usize = 8;
 
 impl Node {
-    /// Returns whether the ledger has stalled or is at its genesis, so that it may need this node's early vote.
+    /// Returns whether the ledger has stalled, is at its genesis or has just admitted this depot, so that it may need this node's early vote.
     pub(in crate::node) fn is_early_vote_due(&self) -> bool {
         let progress_time =
             self.health.quorum_time().max(self.health.commit_time()).max(self.early_vote.isolation_time());
         let is_genesis = self.chain.height() == 0 && self.schedule().is_none_or(|schedule| schedule.plan.height == 0);
         let is_obeying = self.grid.plan.as_ref().is_some_and(|plan| plan.is_obeyed());
         self.count_slots_since(progress_time) > self.timing.get_service_slots()
+            || self.is_just_admitted()
             || is_genesis && (is_obeying || self.is_height_shared() || self.is_height_unanimous())
     }
 

@@ -51,9 +51,9 @@ impl Node {
             .or(self.health.is_unheard(&self.timing).then_some(LocalFault::Unheard))
     }
 
-    /// Returns whether the committee at this node's height has this node with its key.
+    /// Returns whether the committee at this node's height has this node with its key, in a history that it trusts.
     pub(in crate::node) fn is_member(&self) -> bool {
-        self.signer.is_member_of(self.chain.ledger().committee())
+        self.signer.is_member_of(self.chain.ledger().committee()) && !self.committee_trust.is_awaited()
     }
 
     /// Returns the members that were heard during the last two rotations, this node included. Four rotations count while
@@ -78,7 +78,9 @@ impl Node {
         match self.get_state(self.now) {
             _ if !self.mempool.is_recovered() => Err(SubmitError::NotRecovered),
             _ if self.is_disk_blocked(self.now) => Err(SubmitError::DiskBlocked),
-            State::Synchronizing | State::CatchingUp | State::NotAMember => Err(SubmitError::OutOfSync),
+            State::Synchronizing | State::CatchingUp | State::NotAMember | State::Joining => {
+                Err(SubmitError::OutOfSync)
+            }
             _ => Ok(()),
         }
     }
@@ -99,15 +101,21 @@ impl Node {
         let (quorum_age_slots, is_stalled) = (self.count_uncertified_slots(now), self.is_stalled(now));
         let is_long_behind = quorum_age_slots > (3 * self.timing.get_max_lease_slots()).into();
         let has_leader = self.link.to_grid(now).and_then(|time| self.grid.leadership.get_tenure_at(time)).is_some();
-        if self.link.is_key_missing() && !self.is_member() {
+        let is_listed = self.signer.is_member_of(self.chain.ledger().committee());
+        if self.link.is_key_missing() && !is_listed && !self.is_joining() && !self.committee_trust.is_installed {
             State::NotAMember
         } else if self.is_disk_blocked(now) {
             State::Stalled
         } else if !self.link.is_synchronized() {
             State::Synchronizing
-        } else if self.is_lagging() && (is_long_behind || !self.mempool.is_recovered()) {
+        } else if self.is_lagging() && (is_long_behind || !self.mempool.is_recovered())
+            || self.committee_trust.is_awaited()
+            || self.committee_trust.is_installed
+        {
             State::CatchingUp
-        } else if !self.is_member() {
+        } else if self.is_joining() {
+            State::Joining
+        } else if !is_listed {
             State::NotAMember
         } else if is_stalled && self.get_heard_nodes(now).len() < self.chain.ledger().committee().quorum() {
             State::NoQuorum
@@ -151,6 +159,8 @@ impl Node {
             step,
             voters: plan.map(|plan| plan.get_heard_voters()).unwrap_or_default(),
             heard_nodes: self.get_heard_nodes(now),
+            ready_depots: self.list_ready_depots(now),
+            lacks_trusted_committee: self.committee_trust.is_awaited(),
             commit_age_us: now - self.health.commit_time(),
             pending_count: self.mempool.count_pending(),
             // Without the link key, every frame is invalid.

@@ -109,6 +109,7 @@ fn boot_node(
     let mut ledger = Ledger::new(genesis);
     disk.blocks.iter().for_each(|certified| ledger.apply(ledger.execute(&certified.block).unwrap()));
     let setup = Setup {
+        trusted_committee: None,
         index: TARGET,
         secret_key: secret_key.clone(),
         link_key: LINK_KEY,

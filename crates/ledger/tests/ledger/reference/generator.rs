@@ -123,6 +123,11 @@ impl Generator {
                     rotation: seal_link_key(&committee.replace_key(depot, key.public_key).ok()?)
                 })
             }
+            14 if rng.random() => {
+                let key = create_new_key();
+                let rotation = seal_link_key(&committee.add_joining_depots(&[key.public_key]).ok()?);
+                json!({"add_depots": {"depots": [{"key": key, "name": ""}], "rotation": rotation}})
+            }
             14 => {
                 let key = create_new_key();
                 json!(Operation::AddDepot { key, rotation: seal_link_key(&committee.add_depot(key.public_key).ok()?) })

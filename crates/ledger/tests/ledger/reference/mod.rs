@@ -100,6 +100,7 @@ impl Comparison {
                 self.fixture.commit_entries(members.iter().map(|depot| (depot, Entry::Boot { boot_id: 1 })));
                 assert_eq!(self.get_views(), expected_views, "after {wrong_date} was corrected to {date}");
             }
+            9 if !self.model.joining_depots.is_empty() => self.report_readiness(),
             3..=8 => self
                 .generator
                 .generate_operation(&ledger)
@@ -113,6 +114,22 @@ impl Comparison {
                 }
             }
         }
+    }
+
+    /// Each member reports the same first depots as ready.
+    fn report_readiness(&mut self) {
+        let (members, joining_depots) = (&mut self.model.members, &mut self.model.joining_depots);
+        let ready_end = self.fixture.ledger.committee().node_count() - self.generator.rng.random_range(0..5);
+        let member_count = self.fixture.report_readiness(members.clone(), ready_end);
+        let (ready_count, count) = (
+            members.union(joining_depots).filter(|&&it| usize::from(it) < ready_end).count(),
+            members.len() + joining_depots.len(),
+        );
+        let max_faulty = (count - 1) / 3;
+        if 2 * ready_count.saturating_sub(max_faulty / 4) > count + max_faulty {
+            members.append(joining_depots);
+        }
+        assert_eq!(member_count, members.len());
     }
 
     /// Submits `entry`, and sometimes checks that an immediate reversal restores everything.

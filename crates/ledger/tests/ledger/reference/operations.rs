@@ -103,6 +103,9 @@ impl Model {
                 self.reports.clear();
             }
             Operation::AddDepot { .. } => self.members.extend([node_count]),
+            Operation::AddDepots { depots, .. } => {
+                self.joining_depots.extend(node_count..node_count + depots.len() as u16)
+            }
             Operation::RemoveDepot { depot, .. } => {
                 self.members.remove(&depot);
                 self.removed_depots.insert(depot);
