@@ -40,3 +40,9 @@ A hostile leader gains nothing: it cannot choose a date, and it could always ign
 
 A block that is locked when a stall begins must commit afterwards, and so may a signed batch that a leader has kept. The ledger's date is
 then still that of the submission, so no binding helps. The reply names a lot that has expired since.
+
+## Reports
+
+Reports rebuild the register from operations, date reports and card replacements alone. Those blocks lacked the clerks' entries, so a change
+that the ledger had deferred came a block early, and on four processes 10 issues were away from home instead of 7. After a card replacement it
+came only with the next such block. The replay now has a placeholder for the omitted entries, and executes the block after a deferral.

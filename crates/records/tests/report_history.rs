@@ -440,3 +440,25 @@ fn exceptions_list_moved_stock_under_its_source() {
         assert_eq!(parties, Vec::from_iter(is_listed.then_some((2, Some(1)))), "{depot:?}");
     }
 }
+
+#[test]
+fn reports_follow_a_change_of_the_date_that_a_block_defers() {
+    let date = parse_date("2025-01-02");
+    let issue = |item: &str| json!({"kind": "issue", "item": item, "quantity": 1, "household": 18});
+    let replacement = json!({"kind": "replace_card", "household": 19, "new_card": 20});
+    for request in [issue("rice"), replacement] {
+        let mut chain = create_chain(RULE_VERSION);
+        [18, 19].into_iter().for_each(|card| chain.append_operation(create_registration(card, 2, None)));
+        chain.append_proposal(create_registration(18, 7, None), Proposal::encode_effective_date(date));
+        let mut entries = Vec::from_iter((0..3).map(|depot| (depot, EncodedEntry::from_own_date(Some(date)))));
+        entries.push((3, chain.ledger().resolve_request(&serde_json::from_value(request.clone()).unwrap()).unwrap()));
+        chain.append_entries(entries, true);
+        assert_eq!(chain.ledger().get_household(Card::Number(18)).size, 2);
+        chain.append_request(0, issue("beans"));
+        assert_eq!(chain.ledger().get_household(Card::Number(18)).size, 7);
+        let rows = build_distribution_report(&open_archive(chain), date.into(), None).unwrap().rows;
+        let sizes = BTreeMap::from_iter(rows.iter().map(|row| (json!(row)["item"].to_string(), row.persons)));
+        let expected_sizes = if request["kind"] == "issue" { vec![7, 2] } else { vec![7] };
+        assert_eq!(Vec::from_iter(sizes.into_values()), expected_sizes, "{request}");
+    }
+}

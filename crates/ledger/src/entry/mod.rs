@@ -403,6 +403,11 @@ impl Entry {
         }
     }
 
+    /// See [`EncodedEntry::is_dated`].
+    pub fn is_dated(&self) -> bool {
+        !self.is_date_report() && !matches!(self, Self::Boot { .. } | Self::Admin(_))
+    }
+
     /// Returns whether the entry tells what its depot knows of the date.
     pub fn is_date_report(&self) -> bool {
         matches!(

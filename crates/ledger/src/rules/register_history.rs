@@ -29,6 +29,14 @@ pub struct RegisterEntry {
     pub target_time: Option<EntryTime>,
 }
 
+impl RegisterEntry {
+    /// Returns an entry without an effect that stands for any other one at `time`, which defers a change of the date.
+    pub fn create_placeholder(time: EntryTime, depot: NodeIndex) -> Self {
+        let entry = Entry::Reverse { sequence: 0, reason: None, ignores_later_counts: false };
+        Self { time, depot, entry, authorization: None, target_time: None }
+    }
+}
+
 /// A household at one time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HouseholdState {
@@ -129,7 +137,7 @@ impl RegisterHistory {
         Card::Number(number).to_number().or_else(|| create_executor().resolve_card(number).ok()).unwrap_or(number)
     }
 
-    /// Executes the blocks up to `last_height` in which, or after which, a scheduled operation is due.
+    /// Executes the blocks up to `last_height` that change the date, or in or after which a scheduled operation is due.
     fn skip_blocks(&mut self, last_height: u64) {
         while self.height < last_height {
             // A new rule version may make a dated operation due at the start of the next block.
@@ -138,9 +146,11 @@ impl RegisterHistory {
                 self.state.rule_version > crate::FIRST_RULE_VERSION
                     && proposal.get_effective_date().is_some_and(|date| date <= self.state.globals.date)
             });
-            let executor = Executor::new(&self.state, self.chain_id, self.height + 1, &self.scheme);
+            let mut executor = Executor::new(&self.state, self.chain_id, self.height + 1, &self.scheme);
+            let is_date_deferred =
+                executor.has_version_4_rules() && executor.apply_deferred_date() != self.state.globals.date;
             let height = match first_scheduled {
-                _ if is_date_reached || executor.is_first_version_3_block() => self.height + 1,
+                _ if is_date_reached || is_date_deferred || executor.is_first_version_3_block() => self.height + 1,
                 Some(((effective_height, _), _)) if effective_height <= last_height + 1 => effective_height - 1,
                 _ => return,
             };

@@ -42,6 +42,10 @@ impl History {
                     authorization: None,
                     target_time: None,
                 });
+            } else if entry.is_dated()
+                && !entries.last().is_some_and(|last| last.time.0 == position.height && last.entry.is_dated())
+            {
+                entries.push(RegisterEntry::create_placeholder((position.height, position.index), depot));
             }
         })?;
         let get_target_key = |entry: &RegisterEntry| match entry.entry {
