@@ -36,6 +36,7 @@ incomplete message alone could have 31,365. So 49 hostile depots can hold 2.0 MB
 
 All or nothing was the first plan. But a thief can make `move-stock` fail by writing off the stock, and would thereby avert
 the suspension in the same proposal. So only the first operation decides about the others, and each later one may be dropped.
+At first `approve` still refused a proposal with such an operation, which gave the thief the same veto; it now only warns.
 An archive has only one applied flag per entry, so the state keeps about 12 bytes for each bundle: its nonce and its dropped
 operations. Letting the last approval state the nonce instead would have made concurrent approvals fail.
 

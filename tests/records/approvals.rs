@@ -126,3 +126,22 @@ fn one_round_of_approvals_deals_with_a_stolen_node() {
     let report = expect_success(cluster.run_offline(&format!("report exceptions ledger.archive --month {month}")));
     assert!(report.contains("nonce 1, effective on commit: undo_depots") && !report.contains("set_weight"), "{report}");
 }
+
+#[test]
+fn stolen_node_cannot_avert_its_suspension_by_making_a_later_operation_fail() {
+    let cluster = TestCluster::start(5);
+    let id = cluster.publish_change(3, "theft", &["suspend-depots", "4", "--then", "move-stock 4 3"]);
+    expect_success(cluster.approve_proposal(0, &id));
+    let items = cluster.get_client(4).get_catalog().unwrap().items;
+    thread::scope(|scope| {
+        for item in items.iter().filter(|item| item.opening_stock > 0) {
+            let write_off = json!({"kind": "write_off", "item": item.code, "quantity": item.opening_stock});
+            let cluster = &cluster;
+            scope.spawn(move || assert!(cluster.commit_entry(4, &item.code, &write_off).is_applied()));
+        }
+    });
+    // The officer's node has the write-offs once it has a later entry.
+    assert!(cluster.commit_entry(1, "later", &json!({"kind": "receive", "item": "rice", "quantity": 1})).is_applied());
+    expect_failure(cluster.approve_proposal(1, &id), "warning: the ledger would now drop move_stock");
+    assert_eq!(cluster.get_client(1).get_admin_view().unwrap().content.suspended_depots.len(), 1);
+}

@@ -36,6 +36,14 @@ pub fn fetch_committee(client: &Client) -> anyhow::Result<Committee> {
 
 /// Fails with the ledger's reason if it would reject one of `proposals`, or drop it when it is due.
 pub fn check_prediction(client: &Client, proposals: &[Proposal]) -> anyhow::Result<()> {
+    match find_predicted_error(client, proposals)? {
+        Some(error) => bail!("the ledger would reject this {}: {error}", name_proposals(proposals)),
+        None => Ok(()),
+    }
+}
+
+/// Returns the reason with which [`check_prediction`] fails.
+pub fn find_predicted_error(client: &Client, proposals: &[Proposal]) -> anyhow::Result<Option<String>> {
     let bodies = match proposals {
         [proposal @ Proposal { operation: Operation::RegisterHouseholds(lines), .. }] => {
             let create_body =
@@ -47,11 +55,11 @@ pub fn check_prediction(client: &Client, proposals: &[Proposal]) -> anyhow::Resu
     for body in bodies {
         let deadline = Instant::now() + PREDICTION_TIMEOUT;
         let ProposalPrediction { error } = client.retry_until(deadline, |client| client.predict_proposals(&body))?;
-        if let Some(error) = error {
-            bail!("the ledger would reject this {}: {error}", name_proposals(proposals));
+        if error.is_some() {
+            return Ok(error);
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 fn name_proposals(proposals: &[Proposal]) -> &'static str {
