@@ -57,3 +57,13 @@ The price is that a hostile sender can lower a departed depot's stock by a waybi
 
 The first five came from reading the code. The last came from random histories on four processes, with stalls, kills, restored disks, lots,
 reversals and overlapping sheets. After the fix, six such histories of 200 steps and seeds 20,000 to 21,199 of the model gave the physical stock.
+
+## A second tester
+
+| History, on five processes | True stock | Ledger | Fix |
+|---|---|---|---|
+| A departed receiver has counted a load, officers move its stock, and the sender takes the load back | 200,000 kg | 200,500 kg | The return is refused until the destination has counted |
+| `move-stock --is-counted false` waits for an approval, while the goods arrive and are counted | 200,000 kg | 300,000 kg | The statement names the destination's next entry, and covers no later count |
+
+Taking the load from the destination's stock would let one member lower another's. Refusing the move while a load is in doubt would give
+each sender a veto. Refusing the return for good would leave its waybill open.

@@ -148,6 +148,7 @@ pub enum Rejection {
     FutureDate { date: Date, ledger_date: Date },
     EarlierPeriod { item: String, date: Date },
     UnusableStock { available: Amount, cause: Box<Self> },
+    LoadMoved { destination: NodeIndex, item: String },
 }
 
 impl Rejection {

@@ -130,6 +130,11 @@ impl Rejection {
                 "count {sequence} of {0} has put these goods in its stock, so only {0} can book their return",
                 name_depot(receiver)
             ),
+            Self::LoadMoved { destination, item } => format!(
+                "officers have moved this load into the stock of {0}, so {0} must first count its {1} without it",
+                name_depot(destination),
+                name_item(item)
+            ),
             Self::CutOffUnknown => {
                 "this node does not have all of the depot's entries since the count was taken; count again".to_owned()
             }

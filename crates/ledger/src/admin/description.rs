@@ -89,7 +89,7 @@ impl Describer<'_> {
                 format!("resume {}; {NEW_LINK_KEY}", Vec::from_iter(names).join(", "))
             }
             Operation::MoveStock { from, to } => self.describe_stock_move(*from, *to),
-            Operation::MoveStatedStock { from, to, is_counted, items } => {
+            Operation::MoveStatedStock { from, to, is_counted, items, end_sequence } => {
                 let goods = if items.is_empty() {
                     "these goods".to_owned()
                 } else {
@@ -97,7 +97,7 @@ impl Describer<'_> {
                 };
                 let verb = if *is_counted { "has already counted" } else { "has not counted" };
                 format!(
-                    "{}; {} {verb} {goods}",
+                    "{}; before its entry {end_sequence}, {} {verb} {goods}",
                     self.describe_stock_move(*from, *to),
                     self.name_depots([*to].into_iter())
                 )

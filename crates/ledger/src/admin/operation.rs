@@ -233,6 +233,8 @@ pub enum Operation {
         /// The codes of the counted items, unless all are counted.
         #[serde(default)]
         items: Vec<String>,
+        /// The number of entries that `to` had committed at the proposal. The statement covers no later count.
+        end_sequence: u64,
     },
     /// Names the depots that lead in turn. It needs rule version 4.
     SetCoordinators {

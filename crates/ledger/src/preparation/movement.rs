@@ -38,6 +38,10 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         }
         let (answers, doubts) = self.collect_answers(document)?;
         if let Some(counted_loads) = self.collect_receiver_answers(document)? {
+            let loads = document.undecided_loads.iter().zip(&counted_loads).filter(|(_, is_counted)| **is_counted);
+            for (UndecidedGoods { goods: (item, lot), count, .. }, _) in loads {
+                self.ledger.create_executor().check_moved_load(count, *item, lot.as_ref())?;
+            }
             facts.receiver_end_sequence = document.undecided_loads.iter().map(|load| load.count.sequence + 1).max();
             facts.counted_loads = if counted_loads.contains(&true) { counted_loads } else { Vec::new() };
         } else {

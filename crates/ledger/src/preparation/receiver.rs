@@ -68,7 +68,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let consequence = match (is_member, is_moved) {
             (true, _) => format!("{name} must book the return"),
             (false, false) => format!("take it from the stock of {name}"),
-            (false, true) => format!("the depot that got the stock of {name} must then count these goods"),
+            (false, true) => format!("the depot that got the stock of {name} has since counted without the load"),
         };
         let labels = [format!("Yes; {consequence}"), format!("No, {name} did not count the load")];
         let create_listed_answer =

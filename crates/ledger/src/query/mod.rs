@@ -138,6 +138,9 @@ pub struct AdminView {
     /// The depots that are joining, or null.
     #[serde(default)]
     pub wave: Option<WaveView>,
+    /// By depot, the number of its committed entries.
+    #[serde(default)]
+    pub next_sequences: Vec<u64>,
     /// The `effective_height` for a proposal with `next_nonce` that applies at once. It is above 0 only for the first
     /// operation after an upgrade to rule version 3.
     #[serde(default, skip_serializing_if = "is_zero")]
@@ -263,6 +266,9 @@ impl Ledger {
             depot_limits: self.state.settings.depot_limits,
             coordinators: self.list_coordinators(),
             wave: self.get_wave(),
+            next_sequences: (0..self.committee().node_count() as NodeIndex)
+                .map(|it| self.get_next_sequence(it))
+                .collect(),
             min_effective_height: if self.rule_version() == 3 {
                 self.create_executor().get_min_effective_height()
             } else {

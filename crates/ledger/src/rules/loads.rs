@@ -24,6 +24,8 @@ pub(super) struct MoveStatement<'a> {
     pub is_counted: bool,
     /// If not empty, `is_counted` holds for these items, and no count includes the others.
     pub items: &'a [ItemIndex],
+    /// The statement says nothing about the destination's counts from this sequence number on.
+    pub end_sequence: u64,
 }
 
 impl Executor<'_> {
@@ -111,6 +113,7 @@ impl Executor<'_> {
                         if self.committee.members().contains(receiver) {
                             return Err(Rejection::AnswerRequired(self.get_item(cargo.item)?.code.clone()));
                         }
+                        self.check_moved_load(&count, cargo.item, parcel.lot_code())?;
                         self.remove_departed_load(receiver, cargo, parcel)?;
                     }
                     let (goods, quantity) = ((cargo.item, parcel.lot_code().cloned()), parcel.quantity as i64);
@@ -123,6 +126,18 @@ impl Executor<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Fails if `count` is a stock move whose destination has not counted `item` and `lot` since. That depot's stock
+    /// then still includes the load.
+    pub fn check_moved_load(&self, count: &LastCount, item: ItemIndex, lot: Option<&LotCode>) -> Result<(), Rejection> {
+        let CountOrigin::StockMove { destination: (destination, end_sequence), .. } = count.origin else {
+            return Ok(());
+        };
+        match self.find_last_count(destination, item, lot) {
+            Some(count) if count.origin == CountOrigin::Count && count.end_sequence >= end_sequence => Ok(()),
+            _ => Err(Rejection::LoadMoved { destination, item: self.get_item(item)?.code.clone() }),
+        }
     }
 
     /// Takes `parcel` of `cargo` from the stock of the departed `receiver`, as far as that still holds it.
@@ -163,7 +178,7 @@ impl Executor<'_> {
             for &(item, ref parcels) in stocks {
                 self.depot = from;
                 self.record_parcels(item, parcels, -1, create_cause(MovementKind::TransferOut, to, false));
-                parcels.iter().for_each(|parcel| self.record_departure(item, parcel, to));
+                parcels.iter().for_each(|parcel| self.record_departure(item, parcel, (to, end_sequence)));
                 self.depot = to;
                 for parcel in parcels {
                     let is_counted = counted_goods.contains(&(item, parcel.lot_code().cloned()));
@@ -189,8 +204,10 @@ impl Executor<'_> {
         }
         let mut undecided_goods = std::mem::take(&mut self.document).undecided_goods;
         // A statement is about the counts that may have preceded documents, or else about all.
-        let first_open_goods = undecided_goods.iter().find(|undecided| undecided.order == Order::Open).cloned();
-        match (statement, first_open_goods) {
+        let open_goods = undecided_goods.iter().filter(|undecided| undecided.order == Order::Open);
+        let last_open_goods = open_goods.max_by_key(|it| it.count.get_next_sequence()).cloned();
+        let min_end_sequence = last_open_goods.as_ref().map_or(0, |it| it.count.get_next_sequence());
+        match (statement.filter(|it| it.end_sequence >= min_end_sequence), last_open_goods) {
             (Some(MoveStatement { is_counted: false, .. }), _) | (None, None) => undecided_goods.clear(),
             (Some(MoveStatement { items: items @ [_, ..], .. }), _) => {
                 undecided_goods.retain(|undecided| items.contains(&undecided.goods.0));
@@ -212,14 +229,14 @@ impl Executor<'_> {
         Ok(undecided_goods.into_iter().map(|undecided| undecided.goods).collect())
     }
 
-    fn record_departure(&mut self, item: ItemIndex, parcel: &Parcel, destination: NodeIndex) {
+    fn record_departure(&mut self, item: ItemIndex, parcel: &Parcel, destination: (NodeIndex, u64)) {
         let (end_sequence, today) = (self.get_stored_end_sequence(self.depot), self.globals.date);
-        let change = self.create_external_change(ExternalChangeKind::Departure, destination, parcel, end_sequence);
+        let change = self.create_external_change(ExternalChangeKind::Departure, destination.0, parcel, end_sequence);
         self.record_external_change(self.depot, item, change);
         self.record_emptied_lots(item, std::slice::from_ref(parcel), &self.get_stock(item));
         let load_end = self.find_last_count(self.depot, item, parcel.lot_code()).map_or(0, |it| it.get_load_end());
         let count = LastCount {
-            origin: CountOrigin::StockMove { load_end },
+            origin: CountOrigin::StockMove { load_end, destination },
             sequence: end_sequence,
             end_sequence,
             uncertain_entry_count: 0,

@@ -62,9 +62,9 @@ impl Executor<'_> {
             Operation::ClearHomeDepot { card } => self.clear_home_depot(*card)?,
             Operation::UndoDepots { depots, since } => self.undo_depots(depots, *since)?,
             Operation::MoveStock { from, to } => self.move_stock(*from, *to, None)?,
-            Operation::MoveStatedStock { from, to, is_counted, items } => {
+            &Operation::MoveStatedStock { from, to, is_counted, ref items, end_sequence } => {
                 let items = items.iter().map(|code| self.find_item(code)).collect::<Result<Vec<_>, _>>()?;
-                self.move_stock(*from, *to, Some(MoveStatement { is_counted: *is_counted, items: &items }))?
+                self.move_stock(from, to, Some(MoveStatement { is_counted, items: &items, end_sequence }))?
             }
             Operation::SetDepotName { depot, name } => self.set_depot_name(*depot, name)?,
             Operation::SetLateIssues(policy) => {

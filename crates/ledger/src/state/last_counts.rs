@@ -52,6 +52,8 @@ pub(crate) enum CountOrigin {
     /// Officers moved the stock away. It may have included the loads that [`LastCount::get_load_end`] selected before.
     StockMove {
         load_end: u64,
+        /// The depot that got the stock, and its next sequence number at that moment.
+        destination: (NodeIndex, u64),
     },
     /// One of the counts that [`LastCounts`] has evicted.
     Evicted,
@@ -62,10 +64,19 @@ pub(crate) enum CountOrigin {
 }
 
 impl LastCount {
+    /// Returns the depot's next sequence number after the count was booked, or 0 if that was under earlier rules.
+    pub fn get_next_sequence(&self) -> u64 {
+        match self.origin {
+            CountOrigin::Count | CountOrigin::Evicted => self.sequence + 1,
+            CountOrigin::StockMove { .. } => self.sequence,
+            CountOrigin::EarlierRules { .. } => 0,
+        }
+    }
+
     /// Returns the value of [`WaybillFacts::receiver_end_sequence`] below which the count may include a waybill's load.
     pub fn get_load_end(&self) -> u64 {
         match self.origin {
-            CountOrigin::StockMove { load_end } => load_end,
+            CountOrigin::StockMove { load_end, .. } => load_end,
             CountOrigin::EarlierRules { .. } => 1,
             CountOrigin::Count | CountOrigin::Evicted if self.has_unbooked_documents => u64::MAX,
             CountOrigin::Count | CountOrigin::Evicted => self.sequence + 1,

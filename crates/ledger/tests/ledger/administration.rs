@@ -135,7 +135,11 @@ fn failed_operation_changes_nothing_but_the_nonce() {
     let initial_ledger = Ledger::new(&fixture.genesis);
     let view = fixture.ledger.get_admin_view();
     assert_eq!((view.next_nonce, view.results.iter().filter(|result| result.error.is_some()).count()), (7, 7));
-    assert_eq!(AdminView { next_nonce: 0, results: Vec::new(), ..view }, initial_ledger.get_admin_view());
+    let next_sequences = vec![0; view.next_sequences.len()];
+    assert_eq!(
+        AdminView { next_nonce: 0, results: Vec::new(), next_sequences, ..view },
+        initial_ledger.get_admin_view()
+    );
     assert_eq!(fixture.ledger.get_household(1), initial_ledger.get_household(1));
 }
 

@@ -335,6 +335,19 @@ fn book_quantity_asks_about_an_entry_that_was_pending_when_it_was_read() {
     }
 }
 
+/// The node sees the same requests as when the receipt follows the count.
+#[test]
+#[should_panic(expected = "known bug: a book quantity from another node hides a pending entry")]
+fn book_quantity_from_another_node_asks_although_this_one_has_shown_it_earlier() {
+    let mut valley = create_started_valley();
+    let count = create_book_count(100_333, valley.read_stock(0));
+    valley.queue_request(0, create_live_movement(340));
+    assert_eq!(count["book_quantity"], valley.get_rice(0));
+    valley.commit_queue(0);
+    let stock = valley.prepare_entry(0, &count).is_ok().then(|| valley.compute_stock(0, count));
+    assert_eq!(stock, None, "known bug: a book quantity from another node hides a pending entry");
+}
+
 #[test]
 fn sheet_asks_about_the_entries_that_take_the_numbers_of_its_lost_ones() {
     let mut valley = create_started_valley();

@@ -248,9 +248,28 @@ fn sender_changes_no_stock_of_a_receiver_that_has_resumed_or_was_moved() {
     assert_eq!((valley.commit_last_entry(1), valley.get_rice(0)), ("answer_required", 100_500));
 
     moved_valley.move_stock(0, 2, Value::Null).unwrap();
-    assert_eq!(moved_valley.commit_last_entry(1), "answer_required");
-    moved_valley.apply_request(1, moved_valley.add_answer(1, create_reverse(0), "counted_by_receiver", 0));
-    assert_eq!([0, 1, 2].map(|depot| moved_valley.get_rice(depot)), [0, 100_000, 200_500]);
+    assert_eq!(moved_valley.commit_last_entry(1), "load_moved");
+    assert_eq!([0, 1, 2].map(|depot| moved_valley.get_rice(depot)), [0, 99_500, 200_500]);
+}
+
+#[test]
+fn load_that_officers_have_moved_comes_back_only_after_a_count_at_its_destination() {
+    for request in list_senders_requests() {
+        let mut valley = create_valley();
+        valley.apply_request(2, create_count(100_000));
+        valley.apply_request(0, create_open_count(100_500));
+        valley.fixture.suspend_depots(&[0]).unwrap();
+        valley.move_stock(0, 2, Value::Null).unwrap();
+        let request = valley.add_answer(1, request, "counted_by_receiver", 0);
+        assert_eq!(valley.get_refusal(1, &request), "load_moved");
+        let count = valley.apply_request(2, create_count(200_000));
+        valley.queue_request(1, request);
+        let mut reversed_valley = valley.clone();
+        reversed_valley.apply_request(2, create_reverse(count));
+        assert_eq!(reversed_valley.commit_last_entry(1), "load_moved");
+        assert_eq!(valley.commit_last_entry(1), "applied");
+        assert_eq!([0, 1, 2].map(|depot| valley.get_rice(depot)), [0, 100_000, 200_000]);
+    }
 }
 
 #[test]

@@ -41,6 +41,20 @@ fn move_behind_a_count_with_unbooked_documents_needs_a_statement() {
 }
 
 #[test]
+fn statement_covers_no_count_that_follows_its_proposal() {
+    let mut valley = create_valley(5000);
+    let end_sequence = valley.apply_request(1, create_open_count(100_000)) + 1;
+    let statement = json!({"is_counted": false, "end_sequence": end_sequence});
+    valley.apply_request(1, merge_fields(create_movement(-1), json!({"occurred_on": "now"})));
+    valley.clone().move_stock(6, 1, statement.clone()).unwrap();
+    let count = valley.apply_request(1, create_open_count(104_999));
+    let error = valley.move_stock(6, 1, statement).unwrap_err();
+    assert!(error.contains(&format!("entry {count}")) && error.contains("--is-counted"), "{error}");
+    valley.move_stock(6, 1, json!({"is_counted": true})).unwrap();
+    assert_eq!(valley.get_rice(1), 104_999);
+}
+
+#[test]
 fn move_behind_a_complete_count_applies_whatever_that_has_found() {
     for quantity in [100_005, 190_000, 50_000] {
         let mut valley = create_valley(90_000);

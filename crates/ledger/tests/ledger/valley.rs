@@ -284,7 +284,10 @@ impl Valley {
         let depots = json!({"from": from, "to": to});
         let operation = match statement {
             Value::Null => json!({"move_stock": depots}),
-            statement => json!({"move_stated_stock": merge_fields(depots, statement)}),
+            statement => {
+                let end_sequence = json!({"end_sequence": self.fixture.ledger.get_next_sequence(to)});
+                json!({"move_stated_stock": merge_fields(merge_fields(depots, end_sequence), statement)})
+            }
         };
         self.fixture.submit_operation(serde_json::from_value(operation).unwrap())
     }

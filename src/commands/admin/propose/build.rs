@@ -127,7 +127,10 @@ pub fn build_operation(
             let items: Vec<String> = items.collect::<Result<_, _>>()?;
             match is_counted.or((!items.is_empty()).then_some(true)) {
                 None => Operation::MoveStock { from, to },
-                Some(is_counted) => Operation::MoveStatedStock { from, to, is_counted, items },
+                Some(is_counted) => {
+                    let end_sequence = view.next_sequences.get(usize::from(to)).copied().unwrap_or(0);
+                    Operation::MoveStatedStock { from, to, is_counted, items, end_sequence }
+                }
             }
         }
         Change::SetRegisterRequired { is_required } => Operation::SetRegisterRequired(is_required),

@@ -148,7 +148,8 @@ impl Generator {
                 })
             }
             19 if rng.random() => {
-                json!({"move_stated_stock": {"from": rng.random_range(0..3), "to": depot, "is_counted": false}})
+                let (from, end_sequence) = (rng.random_range(0..3), ledger.get_next_sequence(depot));
+                json!({"move_stated_stock": {"from": from, "to": depot, "is_counted": false, "end_sequence": end_sequence}})
             }
             19 => json!({"move_stock": {"from": rng.random_range(0..3), "to": depot}}),
             20 => {
