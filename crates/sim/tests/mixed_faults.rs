@@ -200,12 +200,7 @@ fn measure_catch_up_s(seed: u64) -> i64 {
 }
 
 #[test]
-#[should_panic(expected = "known bug: slow catch-up after a missed rotation")]
 fn nodes_that_miss_a_rotation_catch_up_in_time() {
     let durations_s = measure_seeds(8, measure_catch_up_s);
-    assert!(durations_s.iter().all(|&duration_s| duration_s <= 120), "{durations_s:?}");
-    assert!(
-        durations_s.iter().all(|&duration_s| duration_s <= DEAF_S + 30),
-        "known bug: slow catch-up after a missed rotation: {durations_s:?}"
-    );
+    assert!(durations_s.iter().all(|&duration_s| duration_s <= DEAF_S + 30), "{durations_s:?}");
 }

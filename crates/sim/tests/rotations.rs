@@ -12,6 +12,8 @@ use slotledger_sim::{Settings, Simulation};
 
 const CHANGE_US: i64 = 40 * SECOND_US;
 const PARTITION_US: i64 = 20 * SECOND_US;
+/// The payload of a cleartext frame that announces a rotation below height 128.
+const ANNOUNCEMENT_BYTES: usize = 7;
 const STEP_US: usize = 2_000;
 
 /// Plays `scenario` with `change`, and calls `observe` at each step until it returns a value.
@@ -146,4 +148,31 @@ fn proof_of_a_change_suffices_to_commit_it() {
         });
         assert!(duration_s.is_some_and(|it| it < 60), "{member_count} members, seed {seed}: {duration_s:?} s");
     }
+}
+
+/// Two nodes return after their suspension, and never get the key. One has a rotation that the other lacks, and hears no
+/// quorum, so it announces that rotation in lent time (rule K8).
+#[test]
+fn proofs_seldom_use_the_lent_time_of_a_running_ledger() {
+    const RETURN_S: i64 = 200;
+    let (first, second) = (14, 15);
+    let faults =
+        [(first, 30), (second, 80)].map(|(node, at_s)| create_fault(FaultKind::Crash, &[node], at_s, RETURN_S));
+    let scenario = Scenario { faults: faults.into(), ..create_idle_scenario(16) };
+    let mut simulation = Simulation::new(&scenario, &Settings { has_officer: true, ..create_settings(1) }).unwrap();
+    let changes = [(40, Change::RotateLinkKey), (90, Change::Suspend(first)), (130, Change::Suspend(second))];
+    let mut officers = Officers::new(0, &changes.map(|(time_s, change)| (time_s * SECOND_US, change)));
+    for time_s in 0..400 {
+        simulation.run_until(time_s * SECOND_US);
+        officers.advance(&mut simulation).unwrap();
+    }
+    assert_eq!(simulation.get_ledger(0).unwrap().committee().members().len(), 14);
+    let frames = simulation.finish().record.frames;
+    // No beacon, request or owner's frame is as short as an announcement.
+    let is_announcement = |frame: &&FrameRow| {
+        frame.sender == second && frame.start_us > RETURN_S * SECOND_US && frame.payload_bytes == ANNOUNCEMENT_BYTES
+    };
+    // In every second slot of two bursts of 25 s, they would be 250.
+    let announcement_count = frames.iter().filter(is_announcement).count();
+    assert!((1..=40).contains(&announcement_count), "{announcement_count} frames");
 }

@@ -33,8 +33,13 @@ impl Node {
     /// Returns whether a beacon has recently claimed a rotation that this node can neither prove nor fetch.
     fn needs_proofs(&self) -> bool {
         let progress_time = self.health.quorum_time().max(self.health.commit_time());
+        // A node that has verified the beacons of a later key first needs its windows to ask for that key (rule K3).
+        let timeout_slots = match self.link.is_key_missing() {
+            true => 2 * self.timing.get_offline_slots(),
+            false => self.timing.get_entry_timeout_slots() / 2,
+        };
         self.get_claimed_rotation() > self.get_proven_height()
-            && self.count_slots_since(progress_time) > self.timing.get_entry_timeout_slots() / 2
+            && self.count_slots_since(progress_time) > timeout_slots
             && self.state_sync.get_request(self.now).is_none()
             && (!self.committee_trust.is_installed || self.schedule().is_none() || self.has_missed_plans())
     }
