@@ -185,6 +185,8 @@ define_tests! {
     survives_false_neighbors: FalseNeighbors,
     survives_false_backbone: FalseBackbone,
     survives_long_pace: LongPace,
+    survives_collude: Collude,
+    survives_eclipse_coordinators: EclipseCoordinators,
 }
 
 macro_rules! define_deadline_tests {
@@ -211,11 +213,17 @@ define_deadline_tests! {
     meets_deadline_under_solicit_answers: SolicitAnswers,
 }
 
+/// Several hostile candidates in a row cause the stall. Here they take a lease first, so that fewer suffice.
 #[test]
 #[should_panic(expected = "known bug: long stalls under jammed bids")]
 fn jammed_bids_delay_no_entry_by_over_110_s() {
-    for seed in 1..=200 {
-        let Attack { scenario, record } = Attack::play(create_strategy_faults(Strategy::JamBids), 240.0, seed);
+    let mut faults = create_strategy_faults(Strategy::SuppressBids);
+    if let FaultNodes::Listed(nodes) = &mut faults[1].nodes {
+        let jammer = nodes.remove(0);
+        faults.push(create_fault(FaultKind::Byzantine(Strategy::JamBids), &[jammer], FROM_S, DURATION_S));
+    }
+    for seed in 1..=60 {
+        let Attack { scenario, record } = Attack::play(faults.clone(), f64::INFINITY, seed);
         let max_s = Figures::compute(&scenario, &record, &Selection::default()).latency_s.max;
         assert!(max_s <= JAMMED_BIDS_MAX_LATENCY_S, "known bug: long stalls under jammed bids: seed {seed}: {max_s} s");
     }

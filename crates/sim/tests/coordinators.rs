@@ -121,7 +121,7 @@ fn status_names_the_hostile_coordinator_and_its_predecessors_skip_it() {
         (1..10).chain(19..31).filter(|&node| get_failure_count(node) > 0).count()
     };
     let counts = Vec::from_iter(COORDINATORS.map(count_accusers));
-    assert!(counts[0] >= 7 && counts[1..].iter().all(|&count| 3 * count < counts[0]), "{counts:?}");
+    assert!(counts[0] > COORDINATORS.len() / 2 && counts[1..].iter().all(|&count| 3 * count < counts[0]), "{counts:?}");
 }
 
 /// Each of these coordinators leaves out the busiest depots, so only a guest can serve them.

@@ -22,6 +22,15 @@ const MAX_STARVATION_TERM_COUNT: u8 = 3;
 /// A silence timeout ends on a multiple of this, so that nodes agree on it although they heard different last frames.
 const SILENCE_QUANTUM_SLOTS: Slot = 6;
 
+/// Verified votes of more than `f` nodes, which are too few for a certificate.
+#[derive(Clone, Copy, Debug)]
+pub struct Support {
+    /// The lease or trial under which they were cast.
+    pub tenure: Lease,
+    /// The lease that they grant, if they lack at most `f / 4` votes. Liars can hardly get those without a quorum's.
+    pub endorsed_lease: Option<Lease>,
+}
+
 /// One node's view of who leads.
 #[derive(Clone, Debug)]
 pub struct Leadership {
@@ -52,6 +61,8 @@ pub struct Leadership {
     traffic: Traffic,
     /// The start of the last term that this node joined for its votes.
     joined_start: Slot,
+    /// The last lease that nearly a quorum has granted. This node grants it too, however it has seen the earlier terms.
+    endorsed_lease: Option<Lease>,
     /// The end of the last plan that this node obeyed.
     plan_end: GridTime,
     /// The time since this node's last commit.
@@ -86,6 +97,7 @@ impl Leadership {
             frame_time: now,
             traffic: Traffic::new(now),
             joined_start: 0,
+            endorsed_lease: None,
             plan_end: now,
             commit_age_slots: 0,
             is_rugged: false,
@@ -121,21 +133,26 @@ impl Leadership {
         candidates.find(|&node| is_due && !self.roster.contains(node))
     }
 
+    /// Returns the result of [`Roster::list_turns`] for the vacancy after the current term.
+    fn list_reserved_turns(&self) -> (Vec<(NodeIndex, Slot)>, Slot) {
+        self.roster.list_turns(self.find_guest(), self.tenure().map(|tenure| tenure.leader))
+    }
+
     /// Returns the delay after which `candidate` may fill the next vacancy, if it is a coordinator or the guest.
     pub fn find_reserved_delay(&self, candidate: NodeIndex) -> Option<Slot> {
-        let (turns, _) = self.roster.list_turns(self.find_guest());
+        let (turns, _) = self.list_reserved_turns();
         turns.into_iter().find(|&(node, _)| node == candidate).map(|(_, delay_slots)| delay_slots)
     }
 
     /// Returns the first of those candidates.
     pub fn find_next_leader(&self) -> Option<NodeIndex> {
-        let (turns, _) = self.roster.list_turns(self.find_guest());
+        let (turns, _) = self.list_reserved_turns();
         turns.into_iter().rfind(|&(_, delay_slots)| delay_slots == 0).map(|(node, _)| node)
     }
 
     /// Returns the time of that vacancy in which no election starts.
     fn get_reserved_slots(&self) -> Slot {
-        self.roster.list_turns(self.find_guest()).1
+        self.list_reserved_turns().1
     }
 
     /// Returns whether the last leader has released the channel, and no successor is known yet.
@@ -338,11 +355,12 @@ impl Leadership {
     /// Returns whether this node grants `lease` with a vote in `slot`.
     pub fn allows_lease(&self, lease: &Lease, slot: Slot, proposal_bytes: usize) -> bool {
         let pace = self.limit_pace(lease.pace, slot).min(self.get_max_pace(slot + 1));
-        self.tenure().is_some_and(|tenure| lease.is_same_term(&tenure))
-            && pace.to_wire() == lease.pace
+        let is_earned = pace.to_wire() == lease.pace
             && (lease.end <= self.get_max_lease_end(slot + 1, pace, proposal_bytes)
                 || Some(lease.end) <= self.get_idle_lease_end(slot + 1, pace))
-            && self.is_standby_valid(lease.standby)
+            && self.is_standby_valid(lease.standby);
+        self.tenure().is_some_and(|tenure| lease.is_same_term(&tenure))
+            && (is_earned || self.endorsed_lease == Some(*lease))
     }
 
     /// Adopts a lease that a quorum granted. Returns whether it is new.
@@ -363,6 +381,7 @@ impl Leadership {
         }
         let ending = self.lease.filter(|(known, _)| known.is_same_term(&lease)).map(|(_, ending)| ending);
         self.lease = Some((lease, ending.unwrap_or(Ending::Unproven)));
+        let is_led = !self.is_leader_gone(now);
         match &mut self.term {
             Some(term) if term.tenure.is_same_term(&lease) => {
                 term.tenure = Lease { end: lease.end.max(term.tenure.end), ..lease };
@@ -384,11 +403,15 @@ impl Leadership {
                     self.resume_term(now);
                 }
             }
-            // Only an expiry can have been an error. After any other end, the lease's holder is gone.
+            // Only an expiry can have been an error. After any other end, the lease's holder is gone. A node that has missed
+            // that end and joined the next term finds the lease in its first proposal.
             Some(term)
                 if term.tenure.start > lease.start
-                    && self.previous_cause.is_some_and(|cause| cause != VacancyCause::Expiry) => {}
-            _ if lease.end > now.slot() => self.start_term(lease, now),
+                    && self.previous_cause.map_or(is_led, |cause| cause != VacancyCause::Expiry) => {}
+            _ if lease.end > now.slot() => {
+                self.joined_start = self.joined_start.min(lease.start);
+                self.start_term(lease, now);
+            }
             _ => {}
         }
         true
@@ -590,7 +613,8 @@ impl Leadership {
 
     /// Follows a term in which an honest node has voted, for at most a lease's length (rule L7). It does so once per
     /// term, so that votes without a certificate never extend a lease.
-    pub fn join_term(&mut self, tenure: Lease, now: GridTime) {
+    pub fn join_term(&mut self, Support { tenure, endorsed_lease }: Support, now: GridTime) {
+        self.endorsed_lease = endorsed_lease.or(self.endorsed_lease);
         let min_start = (self.joined_start + 1).max(self.lease.map_or(0, |(lease, _)| lease.start));
         let is_known = self.tenure().is_some_and(|own| own.is_same_term(&tenure));
         // Liars need only one honest vote to seem supported, which must not let them pass the channel on for ever.
@@ -605,7 +629,11 @@ impl Leadership {
                 && (!self.is_ordered(tenure.start)
                     || self.fallback.may_lead(tenure.leader, tenure.start, self.timing.node_count()))
         };
-        if !is_known && is_in_turn && tenure.start >= min_start && (tenure.start..tenure.end).contains(&now.slot()) {
+        if !is_known
+            && (is_in_turn || endorsed_lease.is_some())
+            && tenure.start >= min_start
+            && (tenure.start..tenure.end).contains(&now.slot())
+        {
             self.start_term(
                 Lease { end: tenure.end.min(now.slot() + self.timing.get_max_lease_slots()), ..tenure },
                 now,
@@ -622,18 +650,6 @@ impl Leadership {
     /// Records the end of a plan that this node obeys.
     pub fn record_plan_end(&mut self, end: GridTime) {
         self.plan_end = end;
-    }
-
-    /// Follows a trial that many nodes seem to answer, if this node's own leader has stopped. Answers can be forged, so it
-    /// never does so for two terms in a row.
-    pub fn join_trial(&mut self, candidate: NodeIndex, claim: &Claim, now: GridTime) {
-        let trial = self.get_trial(candidate, claim);
-        if self.is_leader_gone(now)
-            && self.term.is_none_or(|term| !term.is_joined_on_trust && term.tenure.leader != candidate)
-        {
-            self.join_term(trial, now);
-            self.term.iter_mut().for_each(|term| term.is_joined_on_trust = term.tenure.is_same_term(&trial));
-        }
     }
 
     /// Opens a vacancy if one is due in `slot`.

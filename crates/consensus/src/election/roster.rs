@@ -66,11 +66,18 @@ impl Roster {
     }
 
     /// Returns each candidate of a vacancy with the delay after which it may start, and the delay after the last. The
-    /// `guest` is first, and then the named successor. An offline coordinator delays no other.
-    pub fn list_turns(&self, guest: Option<NodeIndex>) -> (Vec<(NodeIndex, Slot)>, Slot) {
+    /// `guest` is first, and then the named successor. An offline coordinator delays no other. The `last_leader` has a
+    /// turn only if it is alone, or it could keep the channel by hiding its blocks from the other coordinators.
+    pub fn list_turns(
+        &self,
+        guest: Option<NodeIndex>,
+        last_leader: Option<NodeIndex>,
+    ) -> (Vec<(NodeIndex, Slot)>, Slot) {
         let successor = self.list_successors().find(|&node| Some(node) == self.successor);
         let named_nodes = guest.into_iter().chain(successor).map(|node| (node, true));
-        let others = self.list_rotation().filter(|&node| Some(node) != successor);
+        let others = self
+            .list_rotation()
+            .filter(|&node| Some(node) != successor && (Some(node) != last_leader || self.online_nodes.len() <= 1));
         let (mut turns, mut delay_slots) = (Vec::new(), 0);
         for (node, is_expected) in named_nodes.chain(others.map(|node| (node, self.online_nodes.contains(node)))) {
             turns.push((node, delay_slots));

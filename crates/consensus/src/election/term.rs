@@ -35,8 +35,6 @@ pub struct Term {
     pub work: (Slot, Slot),
     /// The end of the last idle plan or segment, until which the lent time may be silent.
     pub idle_end: Slot,
-    /// Whether the node joined the term without a verified bid or vote.
-    pub is_joined_on_trust: bool,
 }
 
 impl Term {
@@ -51,7 +49,6 @@ impl Term {
             has_unserved_depots: false,
             work: (tenure.start, PERIOD_SLOTS),
             idle_end: 0,
-            is_joined_on_trust: false,
         }
     }
 

@@ -1,14 +1,14 @@
 //! Tests of the succession, through [`Leadership`].
 
-use slotledger_crypto::{NodeIndex, Signature};
+use slotledger_crypto::{NodeIndex, NodeSet, Signature};
 use slotledger_link::GridTime;
 use slotledger_radio::RadioParameters;
 
-use super::leadership::{IDLE_LEDGER_SLOTS, Leadership};
+use super::leadership::{IDLE_LEDGER_SLOTS, Leadership, Support};
 use super::lottery::LOTTERY_SLOTS;
 use super::vacancy::VacancyCause;
 use crate::timing::{Slot, Timing};
-use crate::wire::{Bid, Claim, Draw, Lease};
+use crate::wire::{Bid, Claim, Draw, Lease, Standby};
 
 const LEASE: Lease = Lease { term: 7, leader: 1, start: 100, end: 500, pace: 24, standby: None };
 
@@ -16,6 +16,10 @@ fn create_follower() -> Leadership {
     let mut leadership = Leadership::new(Timing::new(RadioParameters::DEFAULT, 4), GridTime::of_slot(400));
     assert!(leadership.adopt_lease(LEASE, GridTime::of_slot(400)));
     leadership
+}
+
+fn create_support(tenure: Lease) -> Support {
+    Support { tenure, endorsed_lease: None }
 }
 
 fn add_bid(leadership: &mut Leadership, candidate: NodeIndex, term: u32) {
@@ -128,8 +132,8 @@ fn only_an_idle_ledger_allows_the_longer_lease() {
 #[test]
 fn votes_without_a_certificate_neither_extend_a_lease_nor_revive_an_older_term() {
     let mut leadership = create_follower();
-    leadership.join_term(Lease { end: 600, ..LEASE }, GridTime::of_slot(499));
-    leadership.join_term(Lease { leader: 2, start: 50, end: 600, ..LEASE }, GridTime::of_slot(499));
+    leadership.join_term(create_support(Lease { end: 600, ..LEASE }), GridTime::of_slot(499));
+    leadership.join_term(create_support(Lease { leader: 2, start: 50, end: 600, ..LEASE }), GridTime::of_slot(499));
     assert_eq!(leadership.get_tenure_at(GridTime::of_slot(500)), None);
 }
 
@@ -157,4 +161,59 @@ fn pace_rises_above_the_ordinary_limit_only_in_rugged_terrain() {
 fn claim_cannot_raise_the_pace_above_the_ordinary_limit() {
     let leadership = Leadership::new(Timing::new(RadioParameters::DEFAULT, 150), GridTime::of_slot(400));
     assert_eq!(leadership.get_trial(2, &Claim { term: 1, start: 400, pace: 72 }).pace, 48);
+}
+
+#[test]
+fn node_that_has_missed_a_release_stays_in_the_next_term_when_it_learns_the_last_lease() {
+    let (mut leadership, trial) = (create_follower(), Lease { term: 8, leader: 2, start: 410, end: 490, ..LEASE });
+    leadership.record_frame(GridTime::of_slot(419), 0);
+    leadership.join_term(create_support(trial), GridTime::of_slot(420));
+    leadership.record_plan_end(GridTime::of_slot(430));
+    assert!(leadership.adopt_lease(Lease { end: 520, ..LEASE }, GridTime::of_slot(425)));
+    assert_eq!(leadership.tenure(), Some(trial));
+    // Without further plans of the candidate, a newer lease shows that the join was an error.
+    assert!(leadership.adopt_lease(Lease { end: 550, ..LEASE }, GridTime::of_slot(450)));
+    assert_eq!(leadership.tenure().unwrap().leader, LEASE.leader);
+}
+
+#[test]
+fn node_grants_a_lease_that_nearly_a_quorum_has_granted() {
+    let (mut leadership, now) = (create_follower(), GridTime::of_slot(410));
+    let lease = Lease { end: 520, standby: Some(Standby { node: 3, recall_count: 0 }), ..LEASE };
+    leadership.join_term(create_support(lease), now);
+    assert!(!leadership.allows_lease(&lease, 410, 0));
+    leadership.join_term(Support { tenure: lease, endorsed_lease: Some(lease) }, now);
+    assert!(leadership.allows_lease(&lease, 410, 0));
+    assert!(!leadership.allows_lease(&Lease { end: 521, ..lease }, 410, 0));
+}
+
+/// Returns a follower of coordinators 0 to 4, of which 0 has just released the channel to `successor` in slot 402.
+fn create_coordinated_follower(successor: NodeIndex) -> Leadership {
+    let mut leadership = Leadership::new(Timing::new(RadioParameters::DEFAULT, 7), GridTime::of_slot(400));
+    leadership.update_roster(vec![0, 1, 2, 3, 4], NodeSet::full(5));
+    let standby = Some(Standby { node: successor, recall_count: 0 });
+    for (leader, start) in [(3, 50), (0, 100)] {
+        assert!(leadership.adopt_lease(Lease { leader, start, standby, ..LEASE }, GridTime::of_slot(400)));
+    }
+    leadership.record_release(402, true, false);
+    leadership
+}
+
+#[test]
+fn coordinator_may_name_neither_a_recent_leader_nor_an_ordinary_node() {
+    for (successor, expected_leader) in [(2, 2), (4, 4), (0, 1), (3, 1), (6, 1)] {
+        let is_accepted =
+            |&candidate: &NodeIndex| offer_claim(&mut create_coordinated_follower(successor), candidate, 8, 402);
+        assert_eq!(Vec::from_iter((0..7).filter(is_accepted)), [expected_leader], "successor {successor}");
+    }
+}
+
+#[test]
+fn election_starts_only_after_the_turns_of_the_coordinators() {
+    let mut leadership = create_coordinated_follower(2);
+    assert!(!offer_claim(&mut leadership.clone(), 1, 8, 419) && offer_claim(&mut leadership.clone(), 1, 8, 420));
+    leadership.update(402);
+    let vacancy = leadership.get_vacancy(402).unwrap();
+    assert!(vacancy.get_lottery(461).is_none() && vacancy.get_lottery(468).is_some());
+    assert!(!offer_claim(&mut leadership, 0, 8, 468), "the last leader has no turn");
 }

@@ -46,7 +46,7 @@ impl Node {
     }
 
     /// Returns whether an honest depot has waited for four rounds of the term from `start`: this one, or one of more
-    /// than `f`. Fewer may all be liars.
+    /// than `f`. Fewer may all be liars. A leader that hides its plans from this node for as long fails too.
     fn is_term_failing(&self, start: Slot, slot: Slot) -> bool {
         let wait_slots = 4 * self.get_pace_slots() + 2 * self.grid.leadership.extension_slots();
         let Some(min_slot) = slot.checked_sub(wait_slots).filter(|&min_slot| min_slot >= start) else { return false };
@@ -57,7 +57,10 @@ impl Node {
                 .get_oldest_time(committed, self.get_latest_ledger())
                 .is_some_and(|time| self.count_slots_since(time) >= wait_slots);
         let waiting_count = self.grid.peers.count_waiting_depots(GridTime::of_slot(min_slot), 0);
-        (is_own_entry_late || waiting_count > committed.committee().max_faulty()) && self.hears_owners(slot)
+        (is_own_entry_late
+            || self.count_unplanned_slots() >= wait_slots
+            || waiting_count > committed.committee().max_faulty())
+            && self.hears_owners(slot)
     }
 
     /// Returns whether this node asks for the next coordinator's turn in `slot`: it suspects the leader, or it is a

@@ -104,9 +104,10 @@ impl Core for Node {
             }
             Computed::Sealed(sealed) => self.sealer.add_sealed(sealed),
             Computed::PairKey(peer, key) => self.pair_keys.finish_derivation(peer, key),
-            Computed::Support(Some(tenure)) => {
-                self.grid.leadership.join_term(tenure, self.link.to_grid(self.now).unwrap_or_default());
+            Computed::Support(Some(support)) => {
+                self.grid.leadership.join_term(support, self.link.to_grid(self.now).unwrap_or_default());
                 self.review_obedience();
+                self.decide_vote();
             }
             Computed::Support(None) | Computed::Certificate(None) | Computed::Bid(None) => {}
         }

@@ -13,11 +13,12 @@ use crate::catch_up::divergence::Mismatch;
 use crate::catch_up::segment::VerifiedSegment;
 use crate::chain::AttestedBlock;
 use crate::dissemination::erasure::Encoder;
+use crate::election::leadership::Support;
 use crate::mempool::sealer::Sealed;
 use crate::outbox::Outbox;
 use crate::voting::ballot::{Ballot, ProposalError};
 use crate::voting::tally::Summation;
-use crate::wire::{Bid, Draw, Lease, Plan, SignedNeighborList};
+use crate::wire::{Bid, Draw, Plan, SignedNeighborList};
 
 /// The result of a background job. `None` stands for an invalid signature.
 pub enum Computed {
@@ -28,7 +29,7 @@ pub enum Computed {
     Certificate(Option<(Arc<Ballot>, Aggregate)>),
     Attestation(Option<Box<AttestedBlock>>),
     /// A term in which an honest node has voted.
-    Support(Option<Lease>),
+    Support(Option<Support>),
     /// The votes of the plan with this start.
     Sum(GridTime, Summation),
     Segment(Box<VerifiedSegment>),

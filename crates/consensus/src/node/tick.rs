@@ -61,7 +61,6 @@ impl Node {
         self.update_service();
         self.commit_proven_tip();
         self.grid.leadership.set_commit_age(self.count_slots_since(self.health.commit_time()));
-        self.review_foreign_trial();
         self.candidacy.update_absence(&self.grid.leadership, self.is_deaf(slot), slot);
         if self.is_deaf(slot) || !self.is_lagging() && !self.has_missed_plans() {
             self.network_height.record_current(self.now);

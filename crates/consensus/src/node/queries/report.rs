@@ -41,7 +41,7 @@ impl Node {
     }
 
     /// Returns for how long the lent time has been in use after the last plan that this node knows.
-    fn count_unplanned_slots(&self) -> Slot {
+    pub(in crate::node) fn count_unplanned_slots(&self) -> Slot {
         let plan_end = self.schedule().map(|schedule| schedule.end).unwrap_or_default();
         self.grid.leadership.last_frame_time().slot().saturating_sub(plan_end.slot())
     }
