@@ -2,6 +2,7 @@
 
 mod approvals;
 mod commands;
+mod coordinators;
 mod deployment;
 mod export;
 #[path = "../fixture/mod.rs"]

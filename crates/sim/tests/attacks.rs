@@ -102,7 +102,7 @@ impl Attack {
         latencies_s.sort_by(f64::total_cmp);
         if strategy == Strategy::JamBids {
             let is_bounded =
-                latencies_s[5] <= JAMMED_BIDS_MEDIAN_LATENCY_S && latencies_s[7] <= JAMMED_BIDS_MAX_LATENCY_S;
+                latencies_s[5] <= JAMMED_BIDS_MEDIAN_LATENCY_S && latencies_s[9] <= JAMMED_BIDS_MAX_LATENCY_S;
             assert!(is_bounded, "{latencies_s:?}");
         }
     }
@@ -211,22 +211,6 @@ define_deadline_tests! {
     meets_deadline_under_suppress_bids: SuppressBids,
     meets_deadline_under_drop_batches: DropBatches,
     meets_deadline_under_solicit_answers: SolicitAnswers,
-}
-
-/// Several hostile candidates in a row cause the stall. Here they take a lease first, so that fewer suffice.
-#[test]
-#[should_panic(expected = "known bug: long stalls under jammed bids")]
-fn jammed_bids_delay_no_entry_by_over_110_s() {
-    let mut faults = create_strategy_faults(Strategy::SuppressBids);
-    if let FaultNodes::Listed(nodes) = &mut faults[1].nodes {
-        let jammer = nodes.remove(0);
-        faults.push(create_fault(FaultKind::Byzantine(Strategy::JamBids), &[jammer], FROM_S, DURATION_S));
-    }
-    for seed in 1..=60 {
-        let Attack { scenario, record } = Attack::play(faults.clone(), f64::INFINITY, seed);
-        let max_s = Figures::compute(&scenario, &record, &Selection::default()).latency_s.max;
-        assert!(max_s <= JAMMED_BIDS_MAX_LATENCY_S, "known bug: long stalls under jammed bids: seed {seed}: {max_s} s");
-    }
 }
 
 /// Complaints alone end a term after about 40 s (rule C3). A trial that fails is shorter than 10 s.

@@ -124,7 +124,7 @@ impl Leadership {
         self.roster.update(coordinators, online_nodes);
     }
 
-    /// Returns the node that leads before the next coordinator, since the terms have been short for minutes.
+    /// Returns the node that leads before the next coordinator, since the terms have been short for minutes (rule O5).
     fn find_guest(&self) -> Option<NodeIndex> {
         let tenure = self.tenure().filter(|tenure| self.roster.contains(tenure.leader))?;
         let is_due = tenure.start > self.dispute_start + self.timing.get_guest_interval_slots();

@@ -1,4 +1,4 @@
-//! Who may schedule the lent time (rules L1 to L10, C3 and C4).
+//! Who may schedule the lent time (rules L1 to L10, O1 to O5, C3 and C4).
 
 pub(crate) mod absence;
 pub(crate) mod candidacy;

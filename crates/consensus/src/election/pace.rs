@@ -59,7 +59,7 @@ impl Pace {
         (3 * self.0 + MARGIN_SLOTS).max(timing.get_max_lease_slots())
     }
 
-    /// Returns the length of a contested term while a coordinator is online.
+    /// Returns the length of a contested term while a coordinator is online (rule O3).
     pub fn get_turn_slots(self, timing: &Timing) -> Slot {
         4 * self.0 + timing.get_ordinary_pace_slots()
     }

@@ -1,4 +1,4 @@
-//! The coordinators, and the order in which they fill a vacancy before any election.
+//! The coordinators, and the order in which they fill a vacancy before any election (rules O1 and O2).
 
 use slotledger_crypto::{NodeIndex, NodeSet};
 

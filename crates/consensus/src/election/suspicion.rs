@@ -1,4 +1,4 @@
-//! The coordinators under which this node has seen honest depots go without service.
+//! The coordinators under which this node has seen honest depots go without service (rule O4).
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Follows the ledger's coordinators, and judges their terms.
+//! Follows the ledger's coordinators, and judges their terms (rules O3 and O4).
 
 use slotledger_core_api::CoordinatorStatus;
 use slotledger_crypto::NodeIndex;
