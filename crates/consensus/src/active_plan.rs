@@ -40,6 +40,8 @@ pub struct ActivePlan {
     forwarder: Option<Forwarder>,
     tally: Tally,
     is_summing: bool,
+    /// The length of an aggregate's window.
+    aggregate_us: i64,
     /// The end of the last vote window, until it has passed.
     votes_end: Option<GridTime>,
     /// Until when this node needs the sum of the votes.
@@ -90,7 +92,8 @@ impl ActivePlan {
         };
         let sum_end = match plan.leader == index {
             true => Some(GridTime(i64::MAX)),
-            false => find_last_window(&own_windows, &[Duty::Aggregate]).map(|window| window.start - LEAD_US),
+            false => (schedule.windows.iter().rfind(|window| window.sender == index && window.duty == Duty::Aggregate))
+                .map(|window| window.start - LEAD_US),
         };
         let last_vote = find_last_window(&schedule.windows, &[Duty::Vote, Duty::Open]).filter(|_| sum_end.is_some());
         Self {
@@ -105,6 +108,7 @@ impl ActivePlan {
             forwarder: find_last_window(&own_windows, &[Duty::Forward]).map(|_| Forwarder::default()),
             tally: Tally::default(),
             is_summing: false,
+            aggregate_us: timing.get_window_us(timing.get_aggregate_bytes()),
             votes_end: last_vote.map(|window| window.start + timing.get_window_us(window.body_bytes)),
             sum_end,
             poll,
@@ -144,6 +148,13 @@ impl ActivePlan {
 
     pub fn tally(&self) -> &Tally {
         &self.tally
+    }
+
+    /// Returns the verified sum of the plan's votes, if nothing can be added to it after `time`.
+    pub fn find_final_sum(&self, time: GridTime) -> Option<Aggregate> {
+        let last_window = find_last_window(&self.schedule.windows, &[Duty::Vote, Duty::Open, Duty::Aggregate])?;
+        let has_ended = time > last_window.start + self.aggregate_us;
+        self.tally.sum().filter(|_| has_ended && self.tally.count_unverified_signers() == 0)
     }
 
     pub fn is_summing(&self) -> bool {
@@ -299,6 +310,9 @@ impl ActivePlan {
         // A plan that most nodes have missed says nothing about single links.
         if 4 * self.heard_nodes.len() > expected.len() {
             peers.record_receptions(expected, self.heard_nodes);
+            if schedule.plan.find_inline_proposal().is_some_and(|inline| inline.parity.is_some()) {
+                peers.record_parity_result(self.heard_nodes, schedule.start);
+            }
             if schedule.plan.has_proposal() {
                 peers.record_relay_results(schedule, self.symbol_senders);
             }

@@ -391,3 +391,28 @@ fn every_template_has_a_test() {
     names.sort();
     assert_eq!(names, NAMES);
 }
+
+/// Without parity, the owners' aggregates or contention windows, the 97th percentile is at least 7.9 s. Wrong parity may
+/// cost one round. The percentile varies by seed far less than the 99th.
+#[test]
+fn rounds_are_short_on_a_clean_channel_and_survive_wrong_parity() {
+    for (strategy, max_p97_s) in [(None, 7.8), (Some(Strategy::FalseParity), 9.5)] {
+        let (mut scenario, _) = load_template("counter_silent").generate(SEED).unwrap();
+        scenario.faults.retain(|_| strategy.is_some());
+        strategy.into_iter().for_each(|strategy| set_strategy(&mut scenario, strategy));
+        let is_faulty = |node: &NodeIndex| {
+            scenario
+                .faults
+                .iter()
+                .any(|fault| matches!(&fault.nodes, FaultNodes::Listed(nodes) if nodes.contains(node)))
+        };
+        scenario.coordinators = (0..).filter(|node| !is_faulty(node)).take(5).collect();
+        let record = play_scenario(&scenario, SEED);
+        assert_eq!(check_record(&scenario, &record).first(), None, "{strategy:?}");
+        let rows = scenario.workload.iter().zip(&record.entries);
+        let mut waits_us = Vec::from_iter(rows.filter_map(|(row, entry)| Some(entry.commit_us? - row.time_us)));
+        waits_us.sort_unstable();
+        let p97_s = to_seconds(waits_us[waits_us.len() * 97 / 100]);
+        assert!(p97_s <= max_p97_s, "{strategy:?}: the 97th percentile is {p97_s} s");
+    }
+}

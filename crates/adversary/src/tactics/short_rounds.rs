@@ -2,7 +2,7 @@
 
 use slotledger_consensus::batch::{CONTENTION_ROW_BYTES, Envelope, PAIR_KEY_DOMAIN};
 use slotledger_consensus::schedule::{Duty, Window};
-use slotledger_consensus::wire::{Frame, Plan, Section, SizeClass};
+use slotledger_consensus::wire::{Frame, InlineProposal, Plan, Section, SizeClass};
 use slotledger_link::GridTime;
 
 use super::entries::create_receipt;
@@ -60,7 +60,7 @@ impl Tactic for FillContention {
     }
 }
 
-/// As leader, sends inline proposals that some nodes cannot expand: it hides the plans with a certificate from them, and
+/// As leader, sends inline proposals that some nodes cannot expand: it hides each certificate from them, and
 /// states a wrong offset for that certificate in every fourth block.
 pub struct FalseInline;
 
@@ -79,8 +79,40 @@ impl Tactic for FalseInline {
 
     fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
         let has_certificate = context.node.schedule().is_some_and(|schedule| schedule.plan.certificate.is_some());
-        if context.is_leading() && has_certificate && matches!(turn.duty, Some(Duty::Plan(_))) {
+        let reveals_certificate =
+            has_certificate && matches!(turn.duty, Some(Duty::Plan(_))) || turn.duty == Some(Duty::OwnCertificate);
+        if context.is_leading() && reveals_certificate {
             turn.hide_from(context.coalition.get_victims(NODES_PER_ECLIPSED_DEPOT));
+        }
+    }
+}
+
+/// Under an honest leader, sends wrong parity as a relay and as an owner, and leaves its owner aggregates out. The leader
+/// receives the right parity, so that its proposal names chunks that the voters cannot restore. As leader, sends wrong
+/// parity in every second proposal.
+pub struct FalseParity;
+
+impl Tactic for FalseParity {
+    fn needs_inline_proposal(&self) -> bool {
+        true
+    }
+
+    fn edit_plan(&mut self, context: &LeaderContext, _: &mut Coalition, plan: &mut Plan) {
+        for section in plan.sections.iter_mut().filter(|_| context.chain.height().is_multiple_of(2)) {
+            if let Section::Inline(InlineProposal { parity: Some(parity), .. }) = section {
+                parity.symbols.iter_mut().for_each(|byte| *byte ^= 1);
+            }
+        }
+    }
+
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        match turn.get_frame().cloned().filter(|_| !context.is_coalition_leading()) {
+            Some(Frame::Parity(mut parity)) => {
+                parity.symbols.iter_mut().for_each(|byte| *byte ^= 1);
+                turn.add_variant(Frame::Parity(parity), context.get_honest_followers());
+            }
+            Some(Frame::Aggregate(..)) if turn.is_owner_window() => turn.variants.clear(),
+            _ => {}
         }
     }
 }

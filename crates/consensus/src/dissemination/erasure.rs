@@ -3,10 +3,11 @@
 //! Any holder of an object can make any of its symbols, and a receiver can check each symbol once it has the object.
 
 use rand::Rng;
-use reed_solomon_erasure::galois_8::{div, mul, mul_slice_xor};
+use reed_solomon_erasure::galois_8::mul_slice_xor;
 use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_link::GridTime;
 
+use super::elimination::Elimination;
 use crate::wire::{ObjectId, ObjectKind, SYMBOL_INDEX_COUNT, Symbol};
 
 /// The bytes that precede an object in its source symbols: its length and four bytes of its identifier.
@@ -212,30 +213,13 @@ impl Decoder {
     }
 }
 
-/// Gauss-Jordan elimination on the first independent `rows`. Returns the concatenated sources, if the rank suffices.
-fn solve_equations(rows: impl Iterator<Item = Vec<u8>>, source_count: usize) -> Option<Vec<u8>> {
-    let mut pivots: Vec<(usize, Vec<u8>)> = Vec::with_capacity(source_count);
-    for mut row in rows {
-        if pivots.len() == source_count {
-            break;
-        }
-        for (column, pivot) in &pivots {
-            if row[*column] != 0 {
-                mul_slice_xor(row[*column], pivot, &mut row);
-            }
-        }
-        let Some(column) = row[..source_count].iter().position(|&coefficient| coefficient != 0) else { continue };
-        if row[column] != 1 {
-            let inverse = div(1, row[column]);
-            row.iter_mut().for_each(|value| *value = mul(*value, inverse));
-        }
-        for (_, pivot) in pivots.iter_mut().filter(|(_, pivot)| pivot[column] != 0) {
-            mul_slice_xor(pivot[column], &row, pivot);
-        }
-        pivots.push((column, row));
+/// Solves the first independent `rows`. Returns the concatenated sources, if the rank suffices.
+fn solve_equations(mut rows: impl Iterator<Item = Vec<u8>>, source_count: usize) -> Option<Vec<u8>> {
+    let mut elimination = Elimination::new(source_count);
+    while !elimination.is_complete() {
+        elimination.add_row(rows.next()?);
     }
-    pivots.sort_unstable_by_key(|(column, _)| *column);
-    (pivots.len() == source_count).then(|| pivots.iter().flat_map(|(_, row)| &row[source_count..]).copied().collect())
+    Some((0..source_count).map(|column| elimination.find_solution(column)).collect::<Option<Vec<_>>>()?.concat())
 }
 
 #[cfg(test)]

@@ -1,5 +1,7 @@
-//! Spreads objects as erasure-coded symbols, and forwards chunks (rules D1, D3 and E1).
+//! Spreads objects as erasure-coded symbols, and forwards or completes chunks (rules D1, D3, D10 and E1).
 
+mod elimination;
 pub mod erasure;
 pub(crate) mod forwarding;
 pub(crate) mod objects;
+pub(crate) mod parity;

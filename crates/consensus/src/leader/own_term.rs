@@ -9,7 +9,7 @@ use super::state::Leader;
 use crate::active_plan::ActivePlan;
 use crate::batch::{ChunkSpec, OfferedBatch, PairKey};
 use crate::schedule::{Duty, Schedule};
-use crate::timing::SLOT_US;
+use crate::timing::{LEAD_US, SLOT_US, Timing};
 use crate::wire::{Claim, Lease, Plan, Progress, UnscheduledBatch};
 
 /// The time that the last frame of a plan needs to reach the core.
@@ -163,7 +163,23 @@ impl OwnTerm {
 
     /// Sets the timer to the end of `schedule`, or to the time at which it is aborted unless a node has answered.
     pub fn start_plan(&mut self, schedule: &Schedule) {
-        self.timer = find_abort_time(schedule).unwrap_or(schedule.end) + RECEPTION_DELAY_US;
+        let abort_time = find_abort_time(schedule).map(|time| time + RECEPTION_DELAY_US);
+        self.timer = abort_time.or(find_early_review_time(schedule)).unwrap_or(get_review_time(schedule));
+    }
+
+    /// Returns whether the leader needs none of the frames of `plan` that are still to arrive after `time`.
+    pub fn is_plan_complete(&self, plan: &ActivePlan, timing: &Timing, time: GridTime) -> bool {
+        let schedule = plan.schedule();
+        let has_chunks = || (0..schedule.chunks.len()).all(|index| !self.leader.is_missing(schedule, index));
+        let mut open_windows = schedule
+            .windows
+            .iter()
+            .filter(|window| time < window.start + timing.get_window_us(window.body_bytes) + RECEPTION_DELAY_US);
+        find_early_review_time(schedule).is_some_and(|review_time| time >= review_time)
+            && !plan.is_summing()
+            && self.unverified_count == 0
+            && open_windows
+                .all(|window| window.duty == Duty::OwnCertificate || window.duty == Duty::Parity && has_chunks())
     }
 
     /// Returns whether the leader still waits at `time` for `plan` or for its jobs, and then sets the timer again.
@@ -171,11 +187,15 @@ impl OwnTerm {
     pub fn extend_wait(&mut self, plan: &ActivePlan, has_jobs: bool, time: GridTime) -> bool {
         let is_busy = plan.is_summing() || self.unverified_count > 0 || has_jobs;
         let is_waiting = match is_aborted(plan.schedule(), time) {
-            true => !get_answering_nodes(plan).is_empty(),
+            true => {
+                !get_answering_nodes(plan).is_empty()
+                    || find_abort_time(plan.schedule()).is_none_or(|abort_time| time < abort_time)
+            }
             false => is_busy && time < plan.schedule().end + RECEPTION_DELAY_US + MAX_JOB_WAIT_US,
         };
         if is_waiting {
-            self.timer = plan.schedule().end.max(time) + RECEPTION_DELAY_US;
+            let early_time = find_early_review_time(plan.schedule()).filter(|&review_time| time < review_time);
+            self.timer = early_time.unwrap_or(plan.schedule().end.max(time) + RECEPTION_DELAY_US);
         }
         is_waiting
     }
@@ -236,7 +256,19 @@ impl OwnTerm {
 
 /// Returns whether a review of `schedule` at `time` precedes its end.
 pub fn is_aborted(schedule: &Schedule, time: GridTime) -> bool {
-    time < schedule.end + RECEPTION_DELAY_US
+    time < get_review_time(schedule)
+}
+
+/// Returns the time by which all frames of `schedule` have arrived.
+pub fn get_review_time(schedule: &Schedule) -> GridTime {
+    schedule.end + RECEPTION_DELAY_US
+}
+
+/// Returns when the leader would have to start on a plan that follows `schedule` without a gap, if it may not need the
+/// last frames of `schedule`.
+fn find_early_review_time(schedule: &Schedule) -> Option<GridTime> {
+    let last_window = schedule.windows.last()?;
+    matches!(last_window.duty, Duty::Parity | Duty::OwnCertificate).then(|| schedule.end - LEAD_US)
 }
 
 fn get_answering_nodes(plan: &ActivePlan) -> NodeSet {
@@ -251,7 +283,6 @@ mod tests {
     use slotledger_radio::RadioParameters;
 
     use super::*;
-    use crate::timing::Timing;
     use crate::wire::{Plan, Section};
 
     #[test]

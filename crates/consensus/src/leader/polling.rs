@@ -8,6 +8,7 @@ use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 use super::context::Context;
 use super::coverage::Coverage;
 use super::lease_time::MIN_PROPOSAL_SLOTS;
+use super::parity::count_proposal_parity;
 use super::planner::Planner;
 use super::policy::LeaderPolicy;
 use super::poll::Poll;
@@ -92,10 +93,15 @@ impl Leader {
                 && self.reach.is_clean(context)
                 && policy.allows_inline_proposal();
             if poll.is_inline {
-                // A laggard may lack the published certificate.
+                // A laggard may lack the published certificate and the chunks.
                 let has_laggard = !context.filter_by_progress(Progress::is_lagging).is_empty();
                 let published_votes = self.published_votes.filter(|_| !has_laggard).map(Votes);
-                planner.add_inline_proposal(InlineProposal::new(&object, transfer.symbol_bytes, published_votes));
+                let code = context.chunk_code.filter(|_| !has_laggard && self.allows_parity(context));
+                let parity = code
+                    .zip(proposal.motion.get_rows_mut())
+                    .map(|(code, rows)| code.remove_batches(rows, count_proposal_parity(code, timing)));
+                let inline = InlineProposal::new(&encode(&proposal), transfer.symbol_bytes, published_votes);
+                planner.add_inline_proposal(InlineProposal { parity, ..inline });
             } else {
                 planner.add_proposal(transfer, poll.source_count);
             }
@@ -160,6 +166,9 @@ impl Leader {
         let request_count =
             if context.leadership.is_certified() { depot_count.max(20) } else { timing.node_count() / 2 };
         planner.add_reports(reporters, voters.len().max(1), Some(request_count));
+        if poll.is_inline {
+            planner.add_certification();
+        }
     }
 
     /// Ends the poll if it is complete or cannot become so.

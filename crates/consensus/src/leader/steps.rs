@@ -7,7 +7,7 @@ use super::backbone::size_plan_sections;
 use super::context::Context;
 use super::coverage::{Coverage, find_audience};
 use super::idle::{get_renewal_slots, list_pauses_us};
-use super::planner::{INLINE_SPARE_COUNT, Planner};
+use super::planner::{Planner, SPARE_SYMBOL_COUNT};
 use super::policy::LeaderPolicy;
 use super::poll::Poll;
 use super::polling::OPEN_WINDOW_COUNT;
@@ -87,8 +87,8 @@ impl Leader {
                 },
             context.timing,
         );
-        if step.plan.find_inline_proposal().is_some() {
-            step.plan.transfer.leader_count += INLINE_SPARE_COUNT;
+        if step.plan.find_inline_proposal().is_some() || step.plan.has_parity() {
+            step.plan.transfer.leader_count += SPARE_SYMBOL_COUNT;
         }
         if self.reach.has_common_loss(context) {
             step.plan.transfer = add_common_loss_margin(step.plan.transfer, plan_bytes, PLAN_FAILURE_RATE);
@@ -182,7 +182,10 @@ impl Leader {
         let has_grants = grants.as_ref().is_some_and(|grants| !grants.depots.is_empty());
         let has_contention = grants.as_ref().is_some_and(|grants| self.allows_contention(context, grants));
         let grants = Grants { confirmations, copy_count: 1, ..grants.unwrap_or_default() };
-        planner.add_batches(grants, self.pass_count > 0, has_contention);
+        let allows_parity = has_grants && self.collector.pass_count() == 1 && self.allows_parity(context);
+        if !(allows_parity && planner.add_coded_batches(&grants, has_contention)) {
+            planner.add_batches(grants, self.pass_count > 0, has_contention);
+        }
         if has_grants && polled.is_none() && self.are_open_windows_used(context) {
             planner.add_open_windows(self.collector.get_unreached_depots(context), OPEN_WINDOW_COUNT / 2);
         }

@@ -72,13 +72,11 @@ impl Core for Node {
             Computed::Plan(plan, request_time) => {
                 self.host_speed.record_verification(self.now - request_time);
                 if let Some((plan, start, object)) = plan {
-                    // A laggard keeps the proposal even if it does not follow the plan.
-                    let proposal = self.expand_inline_proposal(&plan);
-                    self.grid.published_votes = plan.certificate.or(self.grid.published_votes);
+                    let inline = plan.proposal.zip(plan.find_inline_proposal().cloned());
+                    let certificate = plan.certificate;
                     self.handle_plan(*plan, start, object);
-                    if let Some(proposal) = proposal.map(|proposal| self.dissemination.insert_object(proposal)) {
-                        self.handle_proposal(&proposal);
-                    }
+                    inline.into_iter().for_each(|(id, inline)| self.handle_inline_proposal(id, inline));
+                    self.grid.published_votes = certificate.or(self.grid.published_votes);
                 }
             }
             Computed::Ballot(result, request_time) => self.open_ballot(result, request_time),
@@ -102,6 +100,7 @@ impl Core for Node {
                     term.finish_verification(offer);
                 }
             }
+            Computed::Decoded(decoded) => self.apply_decoded(decoded),
             Computed::Sealed(sealed) => self.sealer.add_sealed(sealed),
             Computed::PairKey(peer, key) => self.pair_keys.finish_derivation(peer, key),
             Computed::Support(Some(support)) => {

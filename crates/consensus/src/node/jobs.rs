@@ -7,6 +7,7 @@ use slotledger_crypto::{Aggregate, NodeIndex, Signature};
 use slotledger_link::{GridTime, LocalTime};
 use slotledger_state_sync::{Downloader, SegmentOutcome};
 
+use super::parity::Decoded;
 use crate::batch::{OfferedBatch, PairKey};
 use crate::catch_up::change_proofs::VerifiedProof;
 use crate::catch_up::divergence::Mismatch;
@@ -46,6 +47,7 @@ pub enum Computed {
     /// Another depot's signed batch.
     Offer(Option<OfferedBatch>),
     Sealed(Sealed),
+    Decoded(Decoded),
     PairKey(NodeIndex, PairKey),
 }
 

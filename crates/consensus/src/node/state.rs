@@ -9,6 +9,7 @@ use slotledger_crypto::NodeSet;
 use slotledger_link::{GridTime, Link, LocalTime};
 use slotledger_state_sync::Downloader;
 
+use super::parity::CodedRound;
 use crate::active_plan::ActivePlan;
 use crate::catch_up::change_proofs::{ProofReceiver, ProofServer};
 use crate::catch_up::divergence::{Divergence, ResultRequests};
@@ -49,6 +50,8 @@ pub(super) struct GridState {
     pub(super) start_slot: Slot,
     /// The last slot whose owner window this node has decided on.
     pub(super) ticked_slot: Option<Slot>,
+    /// The slot of this node's last heartbeat.
+    pub(super) heartbeat_slot: Slot,
     pub(super) leadership: Leadership,
     pub(super) suspicions: Suspicions,
     pub(super) peers: Peers,
@@ -66,6 +69,7 @@ pub(super) struct GridState {
     pub(super) is_review_deferred: bool,
     /// The unverified certificate of the latest plan that had one.
     pub(super) published_votes: Option<Votes>,
+    pub(super) coded_round: Option<CodedRound>,
 }
 
 impl GridState {
@@ -74,6 +78,7 @@ impl GridState {
             generation,
             start_slot: now.slot(),
             ticked_slot: None,
+            heartbeat_slot: 0,
             leadership: Leadership::new(timing, now),
             suspicions: Suspicions::default(),
             peers: Peers::new(now),
@@ -85,6 +90,7 @@ impl GridState {
             grants: None,
             is_review_deferred: false,
             published_votes: None,
+            coded_round: None,
         }
     }
 }

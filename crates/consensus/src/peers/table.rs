@@ -433,6 +433,19 @@ impl Peers {
         expected.iter().for_each(|node| self.get_peer_mut(node).link.record_reception(heard.contains(node)));
     }
 
+    /// Records the poll at `start` of a proposal that named chunks, in which the reports of `heard` were received.
+    pub fn record_parity_result(&mut self, heard: NodeSet, start: GridTime) {
+        let failed_nodes = self.filter_nodes(heard, |peer| matches!(peer.progress.state(), Progress::Incomplete(_)));
+        if 8 * failed_nodes.len() > heard.len() {
+            self.record_parity_failure(start);
+        }
+    }
+
+    /// Records that parity was wrong in the plan at `start`.
+    pub fn record_parity_failure(&mut self, start: GridTime) {
+        self.channel.record_parity_failure(start);
+    }
+
     /// Records which relays of the proposal in `schedule` were among the `symbol_senders`. A relay counts only if this
     /// node would almost surely have heard one of its symbols (rule D5).
     pub fn record_relay_results(&mut self, schedule: &Schedule, symbol_senders: NodeSet) {

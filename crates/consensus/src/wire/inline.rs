@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::codec::encode;
 use super::fields::Votes;
+use super::frame::Parity;
 
 /// An encoded proposal, without the certificate that the previous plan has published.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +15,8 @@ pub struct InlineProposal {
     pub votes_offset: Option<u16>,
     /// The other bytes.
     pub bytes: Vec<u8>,
+    /// Names the chunks whose batches the proposal leaves out, and adds to the parity over them (rule D10).
+    pub parity: Option<Parity>,
 }
 
 impl InlineProposal {
@@ -26,7 +29,7 @@ impl InlineProposal {
         if let Some((offset, votes)) = votes_offset.map(usize::from).zip(votes) {
             bytes.drain(offset..offset + votes.len());
         }
-        Self { symbol_bytes, votes_offset, bytes }
+        Self { symbol_bytes, votes_offset, bytes, parity: None }
     }
 
     /// Reverses [`Self::new`]. Returns `None` if the certificate is needed and absent, or `votes_offset` is out of range.

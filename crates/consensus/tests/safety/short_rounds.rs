@@ -54,7 +54,10 @@ fn a_depot_contends_only_with_a_waiting_entry_and_without_a_grant() {
     script.host.skip_time(1_000_000);
 
     let chunks = collect_chunks(&mut script, other_depots);
-    assert!(chunks.len() == 2 && chunks[0] == chunks[1] && chunks[0][0] == TARGET as u8, "{chunks:?}");
+    assert!(
+        chunks.len() >= 2 && chunks.iter().all(|chunk| *chunk == chunks[0]) && chunks[0][0] == TARGET as u8,
+        "{chunks:?}"
+    );
     let pair_key = create_key(LEADER).derive_shared_secret(&create_key(TARGET).public_key(), PAIR_KEY_DOMAIN);
     assert!(Envelope::open(&chunks[0][1..], false, &pair_key, 1).is_some_and(|envelope| !envelope.rows.is_empty()));
     assert_eq!(collect_chunks(&mut script, [TARGET].into_iter().collect()), [chunks[0][1..].to_vec()]);
