@@ -46,3 +46,6 @@ then still that of the submission, so no binding helps. The reply names a lot th
 Reports rebuild the register from operations, date reports and card replacements alone. Those blocks lacked the clerks' entries, so a change
 that the ledger had deferred came a block early, and on four processes 10 issues were away from home instead of 7. After a card replacement it
 came only with the next such block. The replay now has a placeholder for the omitted entries, and executes the block after a deferral.
+
+The test of that last step passed without it. A ledger that had started under rule version 4 looked as if each block were the first of version 3,
+so the replay executed every height. It skips them again.

@@ -9,7 +9,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Card, Date, EncodedEntry, Genesis, LateIssuePolicy, Operation, Proposal, RULE_VERSION, Registration, Update,
+    Card, Date, EncodedEntry, Genesis, LateIssuePolicy, Operation, Proposal, RULE_VERSION, RegisterHistory,
+    Registration, Update,
 };
 use slotledger_records::{
     archive::Archive,
@@ -461,4 +462,12 @@ fn reports_follow_a_change_of_the_date_that_a_block_defers() {
         let expected_sizes = if request["kind"] == "issue" { vec![7, 2] } else { vec![7] };
         assert_eq!(Vec::from_iter(sizes.into_values()), expected_sizes, "{request}");
     }
+}
+
+/// The execution of every block would take months.
+#[test]
+fn register_history_skips_the_blocks_without_events() {
+    let (registration, last_height) = (Registration { card: Card::Number(18), size: 3, home_depot: None }, 1 << 40);
+    let history = RegisterHistory::new(&create_genesis(4, vec![registration]), &[], last_height);
+    assert_eq!(history.get_holder(18, (last_height, 0)).size, 3);
 }

@@ -9,7 +9,7 @@ use slotledger_crypto::{Digest, NodeIndex, Scheme};
 use super::{Executor, create_genesis_state};
 use crate::{
     Authorization, Batch, Block, Card, CardNumber, EncodedEntry, Entry, Genesis, OperationResult,
-    state::{CardRecord, Household, ReplacementOrigin, ScheduledProposal, State},
+    state::{CardRecord, DateRecord, Household, ReplacementOrigin, ScheduledProposal, State},
 };
 
 /// A height and an index in that block.
@@ -147,10 +147,16 @@ impl RegisterHistory {
                     && proposal.get_effective_date().is_some_and(|date| date <= self.state.globals.date)
             });
             let mut executor = Executor::new(&self.state, self.chain_id, self.height + 1, &self.scheme);
-            let is_date_deferred =
-                executor.has_version_4_rules() && executor.apply_deferred_date() != self.state.globals.date;
+            // The first block of a rule version converts the state.
+            let is_block_needed = match executor.has_version_4_rules() {
+                true => {
+                    self.state.get::<DateRecord>(()).is_none()
+                        || executor.apply_deferred_date() != self.state.globals.date
+                }
+                false => executor.is_first_version_3_block(),
+            };
             let height = match first_scheduled {
-                _ if is_date_reached || is_date_deferred || executor.is_first_version_3_block() => self.height + 1,
+                _ if is_date_reached || is_block_needed => self.height + 1,
                 Some(((effective_height, _), _)) if effective_height <= last_height + 1 => effective_height - 1,
                 _ => return,
             };
