@@ -36,6 +36,10 @@ destroyed the leader's; that was not traced, and the changes of the second row w
 entered 173 to 192, 219 to 256 and 361 to 424 s after the officers began to submit them. While 72 nodes caught up from the genesis in the
 second row, a block took about 4 s instead of 1.4 s, so the manual asks for an archive.
 
+With seeds 63001 and 63002, the longest time without a commit was 11 and 12 s in a valley, 8 and 7 s with three coordinators, 16 and 13 s with a
+checkpoint every 64 blocks, and 8 and 7 s for one wave from 7 to 150. While 7 members had a ring of 150 and 5 joining nodes ran, it was up to 15 s in
+runs with a crash of the leader and 27 s with a power cut (seeds 63001 to 63003). A first reading of 201 s was the crashed leader's own height.
+
 A new member's boot entry needs the new quorum, which needs the new members' votes. Rule R2 would resolve that after a stall of 10 s, so
 they vote early at once instead, as at genesis. Claims of a later ledger still withhold that vote. Ignoring them would deny a liar one
 delay of 120 s, but images of machines from the time of their installation are the likeliest old images.
