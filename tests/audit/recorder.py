@@ -107,7 +107,7 @@ class Recorder:
         while time.time() < end_s:
             publication = asyncio.create_task(run_publication(program, officer_key, self.nodes, generator))
             while not publication.done():
-                await client.call_node(generator.choice(self.nodes), PROPOSALS_PATH, {})
+                await client.call_node(generator.choice(self.nodes), PROPOSALS_PATH, {"min_height": client.height})
                 await asyncio.sleep(MONITOR_INTERVAL_S)
             publication.result()
 
