@@ -11,12 +11,12 @@ use slotledger_records::receipt::{
 };
 use slotledger_records::report::Month;
 
-use super::export_archive;
 use super::report::{TableArguments, open_archive};
+use super::{export_archive, export_register};
 use crate::connection::ConnectionArguments;
 use crate::output::print_json;
 
-/// Export the whole ledger, one entry's receipt, or entries for a spreadsheet
+/// Export the whole ledger, one entry's receipt, or entries or households for a spreadsheet
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -50,6 +50,8 @@ enum Export {
         #[command(flatten)]
         connection: ConnectionArguments,
     },
+    /// Print the node's households as CSV, with their sizes and home depots
+    Register(export_register::Arguments),
     /// Print an archive's entries as CSV, or as JSON Lines with --json
     Entries {
         #[command(flatten)]
@@ -76,6 +78,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             let (height, index) = height.zip(index).map_or_else(|| find_entry(&client, &id.unwrap_or_default()), Ok)?;
             print_receipt(&client.get_genesis()?, fetch_receipt_source(&client, height)?, index, disclosure)
         }
+        Export::Register(arguments) => export_register::run(&arguments),
         Export::Entries { table, month, depot } => table.print_entries(month, depot),
     }
 }

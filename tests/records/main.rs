@@ -11,6 +11,7 @@ mod host;
 mod imports;
 mod month;
 mod proposals;
+mod registration;
 mod story;
 mod waves;
 

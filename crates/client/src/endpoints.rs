@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotledger_http_api::{
-    AtHeight, Balances, CommitteeChanges, DateReply, DateStatement, Entries, EntryReply, Lots, NewNote, NodeStatus,
-    Note, Notes, PendingProposals, Prediction, Predictions, ProposalPrediction, Session, Signers, Stocktake, Transfers,
-    Waybills,
+    AtHeight, Balances, CommitteeChanges, DateReply, DateStatement, Entries, EntryReply, Households, Lots, NewNote,
+    NodeStatus, Note, Notes, PendingProposals, Prediction, Predictions, ProposalPrediction, ProvisionalChanges,
+    Session, Signers, Stocktake, Transfers, Waybills,
 };
 use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView, Proposal};
 
@@ -83,6 +83,16 @@ impl Client {
     /// Returns the status and the allowances of `card`.
     pub fn get_household(&self, card: Card) -> Result<HouseholdView, ClientError> {
         self.read(&format!("/v1/households/{}", encode_path_segment(&card.to_string())), &[])
+    }
+
+    /// Returns the registered households, or those whose home has the index or name `depot`.
+    pub fn get_register(&self, depot: Option<&str>) -> Result<AtHeight<Households>, ClientError> {
+        self.read("/v1/register", &Vec::from_iter(depot.map(|depot| ("depot", depot.to_owned()))))
+    }
+
+    /// Returns the provisional changes of the register by all depots, or by the one with the index or name `depot`.
+    pub fn get_provisional_changes(&self, depot: Option<&str>) -> Result<AtHeight<ProvisionalChanges>, ClientError> {
+        self.read("/v1/register/provisional", &Vec::from_iter(depot.map(|depot| ("depot", depot.to_owned()))))
     }
 
     /// Returns the officers, the next nonce and the latest operations.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{NodeIndex, PublicKey};
 use slotledger_ledger::{
-    AfterSequence, Balance, DecidedProposal, DepotView, FlagView, LotCode, LotView, PendingProposal, TransferView,
-    WaybillView,
+    AfterSequence, Balance, DecidedProposal, DepotView, FlagView, LotCode, LotView, PendingProposal, ProvisionalView,
+    RegisterRow, TransferView, WaybillView,
 };
 use utoipa::ToSchema;
 
@@ -53,6 +53,20 @@ pub struct Waybills {
 pub struct Flags {
     /// The flags that no supervisor has resolved.
     pub flags: Vec<FlagView>,
+}
+
+/// The reply to `GET /v1/register`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Households {
+    /// The registered households.
+    pub households: Vec<RegisterRow>,
+}
+
+/// The reply to `GET /v1/register/provisional`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ProvisionalChanges {
+    /// The changes that officers have neither confirmed nor revoked, oldest first.
+    pub changes: Vec<ProvisionalView>,
 }
 
 /// The reply to `GET /v1/depots`.

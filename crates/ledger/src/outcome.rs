@@ -149,6 +149,18 @@ pub enum Rejection {
     EarlierPeriod { item: String, date: Date },
     UnusableStock { available: Amount, cause: Box<Self> },
     LoadMoved { destination: NodeIndex, item: String },
+    RegistrationDisabled,
+    RegistrationSizeLimit(u8),
+    DailyRegistrationLimit(u32),
+    TooFewMembers { card: Card, member_count: u8 },
+    SameHousehold(Card),
+    MergeAwayFromHome(NodeIndex),
+    HouseholdTooLarge(Card),
+    TooManyHouseholdChanges(usize),
+    MergedCard { card: Card, target: Card },
+    NotProvisional(u64),
+    HouseholdChanged(Card),
+    HouseholdHasCollected(Card),
 }
 
 impl Rejection {

@@ -176,6 +176,35 @@ impl Rejection {
                 format!("the depot has replaced its {limit} cards of today; officers can raise the limit")
             }
             Self::CardChanged(card) => format!("card {card} has been replaced or withdrawn since"),
+            Self::RegistrationDisabled => "officers have not enabled registration at the depots".to_owned(),
+            Self::RegistrationSizeLimit(limit) => {
+                format!("a depot may register at most {limit} persons on one card; officers can register more")
+            }
+            Self::DailyRegistrationLimit(limit) => {
+                format!("the depot has made its {limit} changes of the register of today; officers can raise the limit")
+            }
+            Self::TooFewMembers { card, member_count } => format!(
+                "the size of card {card} is {member_count}; a split must leave at least one person, and a merge can move \
+                 at most all"
+            ),
+            Self::SameHousehold(card) => format!("card {card} cannot be merged with itself"),
+            Self::MergeAwayFromHome(depot) => {
+                format!("only {}, the home depot of the household that they join, may add persons", name_depot(depot))
+            }
+            Self::HouseholdTooLarge(card) => format!("card {card} would be for more than 255 persons"),
+            Self::TooManyHouseholdChanges(limit) => format!(
+                "these households and their relatives have had {limit} recent or unconfirmed changes; officers can set \
+                 their sizes"
+            ),
+            Self::MergedCard { card, target } => format!("the household of card {card} has joined card {target}"),
+            Self::NotProvisional(sequence) => format!("officers have already confirmed or undone entry {sequence}"),
+            Self::HouseholdChanged(card) => {
+                format!("persons have since left or joined card {card}; that must be reversed first")
+            }
+            Self::HouseholdHasCollected(card) => format!(
+                "card {card} has collected in this period; reverse those issues first, or ask officers to correct or \
+                 revoke the household"
+            ),
             Self::UnknownLot(lot) => format!("the depot holds nothing of lot {lot}"),
             Self::ExpiryUnchanged { lot, expires_on } => format!("lot {lot} already has expiry date {expires_on}"),
             Self::UnknownEntry(sequence) => format!("this depot has no entry {sequence}"),

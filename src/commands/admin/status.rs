@@ -23,7 +23,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     print_line(format!("height {}", reply.height))?;
     let AdminView {
-        officers, officer_names, next_nonce, registered_count, scheduled, results, coordinators, wave, ..
+        wave,
+        officers,
+        officer_names,
+        next_nonce,
+        registered_count,
+        scheduled,
+        results,
+        coordinators,
+        registration,
+        ..
     } = reply.content;
     print_line(format!(
         "{} of {} officers must sign: {}",
@@ -32,6 +41,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         officer_names.join(", ")
     ))?;
     print_line(format!("{registered_count} registered households\nnext nonce {next_nonce}"))?;
+    if registration.is_enabled {
+        let (daily_count, max_size) = (registration.daily_count, registration.max_size);
+        print_line(format!(
+            "each depot may make {daily_count} changes of the register a day, and register {max_size} persons on a card"
+        ))?;
+    }
     let catalog = client.get_catalog()?;
     if !coordinators.is_empty() {
         let names = Vec::from_iter(coordinators.into_iter().map(|depot| catalog.get_depot_name(depot)));

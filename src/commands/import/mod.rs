@@ -290,10 +290,10 @@ fn propose_register(arguments: &Arguments, node: &NodeReader, households: &[Regi
     let Some(proposal_path) = &arguments.proposal_path else {
         bail!("the file is a household register, which officers must sign; pass --proposal FILE");
     };
-    let [suspended_households, households] = node.partition_suspended(households)?;
-    for Registration { card, size, .. } in suspended_households {
+    let (ignored_households, households) = node.partition_register(households)?;
+    for (Registration { card, size, .. }, reason) in ignored_households {
         print_diagnostic(format!(
-            "ignored: household {card} stays suspended; `admin propose set-household {card} {size}` ends that"
+            "ignored: household {card} {reason}; `admin propose set-household {card} {size}` ends that"
         ));
     }
     ensure!(!households.is_empty(), "the register has no household to add or change");

@@ -5,11 +5,14 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use serde::Deserialize;
 use slotledger_client::{Client, ClientError};
 use slotledger_http_api::{AtHeight, Entries, EntryReply, EntryStatus, Lots, Waybills};
-use slotledger_ledger::{Card, CardStatus, Catalog, Date, Registration};
+use slotledger_ledger::{Card, CardStatus, Catalog, Date, FACTS_RULE_VERSION, Registration};
 use slotledger_records::import::{DepotState, ImportedEntry, RowSource, Submission, SubmissionState};
 
 use crate::bulk_submission::TimeoutArguments;
 use crate::progress::create_progress_bar;
+
+/// A line of a register that changes nothing, with the reason.
+type IgnoredHousehold = (Registration, &'static str);
 
 const PAGE_LENGTH: usize = 1000;
 /// The longest time for which an entry is taken to have been pending.
@@ -54,18 +57,40 @@ impl NodeReader<'_> {
         Ok(DepotState { index, date, ration_periods, lots, waybills, ..DepotState::default() })
     }
 
-    /// Splits `households` into the suspended ones, also under a card that replaced theirs, and the others.
-    pub fn partition_suspended(&self, households: &[Registration]) -> anyhow::Result<[Vec<Registration>; 2]> {
-        let mut groups = [Vec::new(), Vec::new()];
+    /// Splits `households` into those that a register must leave as they are and the others. A
+    /// replaced card stands for its household.
+    pub fn partition_register(
+        &self,
+        households: &[Registration],
+    ) -> anyhow::Result<(Vec<IgnoredHousehold>, Vec<Registration>)> {
+        let (mut ignored_households, mut other_households) = (Vec::new(), Vec::new());
+        let changed_cards = self.list_provisional_cards()?;
         for &registration in create_progress_bar("checking cards", households.len() as u64).wrap_iter(households.iter())
         {
             let mut household = self.retry(|client| client.get_household(registration.card))?;
             while let Some(card) = household.replaced_by {
                 household = self.retry(|client| client.get_household(card))?;
             }
-            groups[usize::from(household.status != CardStatus::Suspended)].push(registration);
+            match household.status {
+                CardStatus::Suspended => ignored_households.push((registration, "stays suspended")),
+                CardStatus::Merged => ignored_households.push((registration, "stays merged into another")),
+                _ if changed_cards.contains(&household.card) => {
+                    ignored_households.push((registration, "keeps the size that a provisional change gave it"));
+                }
+                _ => other_households.push(registration),
+            }
         }
-        Ok(groups)
+        Ok((ignored_households, other_households))
+    }
+
+    /// Returns the present cards of the households that provisional changes have taken persons from or given persons to.
+    fn list_provisional_cards(&self) -> anyhow::Result<HashSet<Card>> {
+        // The node of an earlier release has no such list.
+        if self.retry(|client| client.get_admin_view())?.content.rule_version < FACTS_RULE_VERSION {
+            return Ok(HashSet::new());
+        }
+        let changes = self.retry(|client| client.get_provisional_changes(None))?.content.changes;
+        Ok(changes.into_iter().flat_map(|view| view.present_source.into_iter().chain([view.present_card])).collect())
     }
 
     /// Gives each scan on a date of `entries` the card under which they have its household, if that card was replaced

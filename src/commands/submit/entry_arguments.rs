@@ -76,9 +76,12 @@ pub struct EntryArguments {
     /// The number of this depot's entry to reverse or flag
     #[arg(long, value_name = "NUMBER")]
     target_sequence: Option<u64>,
-    /// The card that replaces --household
+    /// The card that replaces --household, or on which those who leave it will collect
     #[arg(long, value_name = "CARD")]
     new_card: Option<Card>,
+    /// The number of persons who are registered, or who leave --household [default in a merge: all]
+    #[arg(long, value_name = "PERSONS")]
+    size: Option<u8>,
     /// A part of a signed operation; `admin submit` sends all parts by itself
     #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Fragment>(text))]
     fragment: Option<Fragment>,
@@ -113,6 +116,7 @@ impl EntryArguments {
             book_quantity: self.book_quantity.as_deref().map(Quantity::from),
             target_sequence: self.target_sequence,
             new_card: self.new_card,
+            size: self.size,
             fragment: self.fragment,
             ignore_later_counts: self.ignore_later_counts,
             after_sequence: self.after_sequence,

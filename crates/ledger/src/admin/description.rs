@@ -3,7 +3,7 @@
 use slotledger_crypto::NodeIndex;
 
 use super::{ItemUpdate, Labels, Operation, Proposal, ProvenKey, Registration, Update};
-use crate::{Category, Item};
+use crate::{Category, ChangeReference, Item};
 
 /// The length of the part of a public key that officers compare with its `.pub` file.
 const KEY_PREFIX_BYTES: usize = 8;
@@ -103,12 +103,17 @@ impl Describer<'_> {
                 )
             }
             Operation::UndoDepots { depots, since } => format!(
-                "undo the card replacements, and return the allowances, that {} booked on or after {since}",
+                "undo the card replacements and provisional households, and return the allowances, that {} booked on or after {since}",
                 self.name_depots(depots.iter().copied())
             ),
             Operation::RestoreCard { card } => {
                 format!("return the household to card {card}, and withdraw its later cards")
             }
+            Operation::ConfirmHouseholds(references) => format!("confirm {}", describe_changes(references)),
+            Operation::RevokeHouseholds(references) => format!(
+                "undo {}; undo the later changes that rest on them; suspend their new cards",
+                describe_changes(references)
+            ),
             Operation::ClearHomeDepot { card } => format!("card {card} has no home depot any more"),
             Operation::SetDepotName { depot, name } if name.is_empty() => {
                 format!("{} loses its name", self.name_depot(*depot))
@@ -165,6 +170,13 @@ impl Describer<'_> {
                     .map(|count| format!("each depot may serve {} a day", count_nouns(count, "household"))),
                 daily_replacement_count
                     .map(|count| format!("each depot may replace {} a day", count_nouns(count, "card"))),
+            ]),
+            Update::SetRegistration { is_enabled, daily_count, max_size } => join_clauses([
+                is_enabled.map(|it| {
+                    format!("supervisors may {}register, split and merge households", if it { "" } else { "not " })
+                }),
+                daily_count.map(|count| format!("at most {} per depot and day", count_nouns(count, "change"))),
+                max_size.map(|size| format!("a new household has at most {}", count_nouns(size, "person"))),
             ]),
             Update::SetDateApplyingScheduled { date } => {
                 format!("the ledger's date becomes {date}, even if that applies scheduled operations for good")
@@ -281,6 +293,15 @@ fn format_quantity(quantity: u64, unit: &str) -> String {
     let item = Item::new("", Category::Ration, unit, 0);
     let text = item.format_quantity(quantity);
     if item.get_display_unit() == unit { text } else { format!("{text} ({quantity} {unit})") }
+}
+
+/// Names every change, because officers sign for each.
+fn describe_changes(references: &[ChangeReference]) -> String {
+    let clauses = references.iter().map(|ChangeReference { household, size, source, .. }| match source {
+        None => format!("{} on card {household}", count_nouns(*size, "new person")),
+        Some(source) => format!("{} from card {source} on card {household}", count_nouns(*size, "person")),
+    });
+    format!("{}: {}", count_nouns(references.len() as u64, "provisional change"), Vec::from_iter(clauses).join(", "))
 }
 
 fn describe_officers(threshold: usize, keys: &[ProvenKey], names: &[String]) -> String {

@@ -5,8 +5,8 @@ use slotledger_crypto::NodeIndex;
 
 use super::{AdminError, LinkKeyRotation, MAX_OPERATION_BYTES, ProvenKey, Update};
 use crate::{
-    Card, Catalog, Committee, Date, FIRST_RULE_VERSION, Item, LateIssuePolicy, LotCode, REGISTER_INDEX_BASE, Recipient,
-    state::encode_value,
+    Card, Catalog, ChangeReference, Committee, Date, FIRST_RULE_VERSION, Item, LateIssuePolicy, LotCode,
+    REGISTER_INDEX_BASE, Recipient, state::encode_value,
 };
 
 /// More than the version, the signatures and the other fields of a proposal take.
@@ -258,6 +258,10 @@ pub enum Operation {
         /// The link key, sealed to [`Committee::add_joining_depots`].
         rotation: LinkKeyRotation,
     },
+    /// Makes provisional changes of the register final. It needs rule version 4.
+    ConfirmHouseholds(Vec<ChangeReference>),
+    /// Undoes provisional changes of the register, and suspends the cards that they registered. It needs rule version 4.
+    RevokeHouseholds(Vec<ChangeReference>),
 }
 
 impl Operation {
@@ -290,6 +294,7 @@ impl Operation {
             | Self::SetCoordinators { .. }
             | Self::SetNamedOfficers { .. }
             | Self::AddDepots { .. } => 4,
+            Self::ConfirmHouseholds(_) | Self::RevokeHouseholds(_) => 4,
             _ if self.is_released() => FIRST_RULE_VERSION,
             _ => 2,
         }
@@ -319,6 +324,8 @@ impl Operation {
             | Self::SetCoordinators { .. }
             | Self::AddDepots { .. }
             | Self::SetNamedOfficers { .. }
+            | Self::ConfirmHouseholds(_)
+            | Self::RevokeHouseholds(_)
             | Self::Update(_) => false,
             _ => true,
         }
@@ -334,6 +341,7 @@ impl Operation {
                 Update::SetDate { .. } | Update::SetDateApplyingScheduled { .. } | Update::SetUtcOffset { .. }
             ),
             Self::SetOfficers { .. } | Self::SetNamedOfficers { .. } | Self::SetDate(_) => false,
+            Self::ConfirmHouseholds(_) | Self::RevokeHouseholds(_) => false,
             _ => self.rotation().is_none(),
         }
     }

@@ -7,7 +7,7 @@ use super::{
     AdminError, Officers, Operation,
     message::{AdminMessage, decode_body},
 };
-use crate::{Catalog, Date, EntryRequest, state::encode_value};
+use crate::{Date, EntryRequest, state::encode_value};
 
 /// An `effective_height` from this value on, which no ledger reaches, is this value plus the days since 1970.
 const EFFECTIVE_DATE_BASE: u64 = 1_000_000_000_000_000;
@@ -48,9 +48,13 @@ impl Proposal {
     }
 
     /// Fails if setting the ledger's date to `date` would apply this scheduled proposal for good (rule D6).
-    pub(crate) fn check_reversible_on(&self, date: Date, catalog: &Catalog) -> Result<(), AdminError> {
+    pub(crate) fn check_reversible_on(
+        &self,
+        date: Date,
+        is_reversible: impl Fn(&Operation) -> bool,
+    ) -> Result<(), AdminError> {
         match self.get_effective_date() {
-            Some(effective_date) if effective_date <= date && !self.operation.is_reversible(catalog) => {
+            Some(effective_date) if effective_date <= date && !is_reversible(&self.operation) => {
                 Err(AdminError::Invalid(format!(
                     "{date} would apply {} (nonce {}), which is scheduled for {effective_date} and cannot be taken \
                      back; if that date is right, propose set-date with --apply-scheduled",

@@ -67,6 +67,12 @@ pub enum Update {
     SetUtcOffset {
         utc_offset: UtcOffset,
     },
+    /// Changes what supervisors may do to the register.
+    SetRegistration {
+        is_enabled: Option<bool>,
+        daily_count: Option<u32>,
+        max_size: Option<u8>,
+    },
 }
 
 /// The fields of an [`Item`] to change. A pack of size 0 is removed.
@@ -103,7 +109,7 @@ impl Update {
     /// Returns the earliest rule version that has this update.
     pub fn get_rule_version(&self) -> u32 {
         match self {
-            Self::SetDateApplyingScheduled { .. } | Self::SetUtcOffset { .. } => 4,
+            Self::SetDateApplyingScheduled { .. } | Self::SetUtcOffset { .. } | Self::SetRegistration { .. } => 4,
             _ => UPDATE_RULE_VERSION,
         }
     }
@@ -158,9 +164,10 @@ impl Update {
                     daily_replacement_count: daily_replacement_count.unwrap_or(depot_limits.daily_replacement_count),
                 })
             }
-            update @ (Self::SetDate { .. } | Self::SetDateApplyingScheduled { .. } | Self::SetUtcOffset { .. }) => {
-                Operation::Update(update)
-            }
+            update @ (Self::SetDate { .. }
+            | Self::SetDateApplyingScheduled { .. }
+            | Self::SetUtcOffset { .. }
+            | Self::SetRegistration { .. }) => Operation::Update(update),
         })
     }
 }

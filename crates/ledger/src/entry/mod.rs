@@ -14,17 +14,17 @@ use slotledger_crypto::NodeIndex;
 
 pub(crate) use self::{
     bits::{FieldReader, FieldWriter},
-    codec::SHORT_CARD_BITS,
+    codec::{CARD_ORDER, SHORT_CARD_BITS, read_card, write_card},
     facts::{Answers, CountFacts, CutOff, Facts, MAX_COUNTED_RANGES},
     submitter::{MAX_SUBMITTER_BYTES, Submitter},
-    validation::is_valid_text,
+    validation::{check_card, is_valid_text},
 };
 pub use self::{
     encoded::{DecodeError, EncodeError, EncodedEntry},
     lot_code::{LotCode, LotCodeError},
     occurred_on::{OccurredOn, OccurredOnError},
 };
-use crate::{Card, CardNumber, Date, ItemIndex, RecipientIndex};
+use crate::{Card, CardNumber, Date, HouseholdEntry, ItemIndex, RecipientIndex};
 
 /// The largest encoded entry.
 pub const MAX_ENTRY_BYTES: usize = 128;
@@ -270,6 +270,8 @@ pub enum Entry {
         /// The true expiry date.
         expires_on: Date,
     },
+    /// A supervisor registers, splits or merges a household.
+    Household(HouseholdEntry),
 }
 
 impl Entry {
@@ -277,7 +279,7 @@ impl Entry {
     pub(crate) fn get_rule_version(&self) -> u32 {
         let get_card_version = |card: Card| if card.is_released() { 1 } else { 2 };
         match *self {
-            Self::DateAbstention | Self::ElapsedDay { .. } => 4,
+            Self::DateAbstention | Self::ElapsedDay { .. } | Self::Household(_) => 4,
             Self::CorrectedCalendar { .. }
             | Self::Count { ignores_later_counts: true, .. }
             | Self::Reverse { ignores_later_counts: true, .. }
@@ -321,6 +323,7 @@ impl Entry {
             | Self::Reverse { .. } => true,
             Self::ReplaceCard { .. }
             | Self::Flag(_)
+            | Self::Household(_)
             | Self::CorrectExpiry { .. }
             | Self::Admin(_)
             | Self::Calendar { .. }
@@ -338,6 +341,7 @@ impl Entry {
             | Self::LateIssue { beneficiary: Beneficiary::Household(card), .. }
             | Self::ReplaceCard { old_card: card, .. }
             | Self::Flag(FlagTarget::Card(card)) => Some(card),
+            Self::Household(entry) => entry.get_source(),
             Self::Issue { beneficiary: Beneficiary::Recipient(_), .. }
             | Self::LateIssue { beneficiary: Beneficiary::Recipient(_), .. }
             | Self::Flag(FlagTarget::Entry(_))
@@ -375,6 +379,7 @@ impl Entry {
             Self::Reverse { .. }
             | Self::Return { .. }
             | Self::ReplaceCard { .. }
+            | Self::Household(_)
             | Self::Flag(_)
             | Self::CorrectExpiry { .. }
             | Self::Admin(_)

@@ -42,6 +42,7 @@ pub(super) fn validate_entry(entry: &Entry) -> Result<(), EncodeError> {
             Err(EncodeError::CardOutOfRange(*number))
         }
         Entry::ReplaceCard { old_card: card, .. } | Entry::Flag(FlagTarget::Card(card)) => check_card(*card),
+        Entry::Household(entry) => entry.validate(),
         Entry::Admin(_)
         | Entry::Reverse { .. }
         | Entry::Return { .. }
@@ -70,7 +71,7 @@ fn check_lines(lines: &[Line], minimum: u8) -> Result<(), EncodeError> {
     lines.iter().try_for_each(|line| check_quantity(line.quantity, minimum.into()))
 }
 
-fn check_card(number: CardNumber) -> Result<(), EncodeError> {
+pub(crate) fn check_card(number: CardNumber) -> Result<(), EncodeError> {
     let is_valid = number <= MAX_CARD_NUMBER || get_register_index(number).is_some();
     is_valid.then_some(()).ok_or(EncodeError::CardOutOfRange(number))
 }

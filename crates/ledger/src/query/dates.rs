@@ -51,7 +51,7 @@ impl Ledger {
             Entry::Reverse { .. } | Entry::Return { .. } => self.restores_expiring_lot(depot, entry, &passed_dates),
             // The date of a count decides which dated entries it includes.
             Entry::Count { .. } => true,
-            Entry::LateIssue { .. } | Entry::ReplaceCard { .. } => is_operation_due(),
+            Entry::LateIssue { .. } | Entry::ReplaceCard { .. } | Entry::Household(_) => is_operation_due(),
             Entry::Receive { expires_on: None, .. }
             | Entry::Confirm { .. }
             | Entry::ConfirmLines { .. }

@@ -22,6 +22,8 @@ pub enum CardStatus {
     Suspended,
     /// Another card replaced it.
     Replaced,
+    /// All its persons have joined another household.
+    Merged,
 }
 
 /// A household's entitlement to one limited item in the current period.
@@ -66,6 +68,11 @@ pub struct HouseholdView {
     pub allowances: Vec<AllowanceView>,
     /// The name of `home_depot`.
     pub home_depot_name: Option<String>,
+    /// Whether it has persons whom officers have not confirmed. It collects like any other.
+    #[serde(default)]
+    pub is_provisional: bool,
+    /// The card of the household that all its persons have joined.
+    pub merged_into: Option<Card>,
 }
 
 impl Ledger {
@@ -131,6 +138,8 @@ impl Ledger {
             home_depot: None,
             home_depot_name: None,
             replaced_by: None,
+            is_provisional: false,
+            merged_into: None,
             allowances: Vec::new(),
         };
         let Some(id) = executor.find_card_id(card) else { return view };
@@ -150,8 +159,11 @@ impl Ledger {
         (view.size, view.home_depot) = (household.get_size(), household.get_home_depot());
         view.home_depot_name = view.home_depot.map(|depot| self.catalog().get_depot_name(depot));
         if view.size == 0 {
-            return HouseholdView { status: CardStatus::Suspended, ..view };
+            let merged_into = executor.find_merge_target(&household);
+            let status = if merged_into.is_some() { CardStatus::Merged } else { CardStatus::Suspended };
+            return HouseholdView { status, merged_into, ..view };
         }
+        view.is_provisional = executor.is_provisional(household.first_card.unwrap_or(id));
         view.status = if household.is_registered() { CardStatus::Registered } else { CardStatus::Unregistered };
         view.allowances.extend((0..).zip(&self.catalog().items).filter_map(|(index, item)| {
             let allowance = executor.get_allowance(&household, index)?;

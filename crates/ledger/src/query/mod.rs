@@ -5,6 +5,7 @@ mod dates;
 mod depots;
 mod households;
 mod proposals;
+mod register;
 mod waves;
 mod waybills;
 
@@ -16,11 +17,13 @@ pub use self::{
     depots::{DepotStatus, DepotView, FlagView},
     households::{AllowanceView, CardStatus, HouseholdView},
     proposals::{DecidedProposal, PendingProposal},
+    register::{ProvisionalView, RegisterRow},
     waves::WaveView,
     waybills::{WaybillLineView, WaybillView},
 };
 use crate::{
-    Date, DepotLimits, DepotWeight, ItemIndex, Ledger, LotCode, Officers, OperationResult, Proposal, UsableParcel,
+    Date, DepotLimits, DepotWeight, ItemIndex, Ledger, LotCode, Officers, OperationResult, Proposal,
+    RegistrationPolicy, UsableParcel,
     state::{Parcel, RecalledLots, Shipment, Stock, SuspendedDepot, Waybill, sum_quantities},
 };
 
@@ -131,6 +134,9 @@ pub struct AdminView {
     /// The daily limits of every depot.
     #[serde(default)]
     pub depot_limits: DepotLimits,
+    /// What supervisors may do to the register.
+    #[serde(default)]
+    pub registration: RegistrationPolicy,
     /// The depots that lead in turn; empty for an open election.
     #[serde(default)]
     #[schema(value_type = Vec<u16>)]
@@ -263,6 +269,7 @@ impl Ledger {
             suspended_depots: suspended_depots
                 .map(|(depot, SuspendedDepot { weight })| DepotWeight { depot, weight })
                 .collect(),
+            registration: self.state.get(()).unwrap_or_default(),
             depot_limits: self.state.settings.depot_limits,
             coordinators: self.list_coordinators(),
             wave: self.get_wave(),

@@ -113,6 +113,7 @@ impl EntryRequest {
             Entry::ReplaceCard { old_card, new_card } => {
                 Self { household: Some(old_card.into()), new_card: Some(new_card), ..Self::new(EntryKind::ReplaceCard) }
             }
+            Entry::Household(entry) => entry.to_request(),
             Entry::Calendar { date } | Entry::CorrectedCalendar { date } => {
                 Self { date: Some(date), ..Self::new(EntryKind::Calendar) }
             }

@@ -71,6 +71,9 @@ impl EntryRequest {
             EntryKind::Count => (self.has_unbooked_documents, self.counted_on) = (None, None),
             EntryKind::LateIssue => {}
             EntryKind::ReplaceCard
+            | EntryKind::Register
+            | EntryKind::SplitHousehold
+            | EntryKind::MergeHousehold
             | EntryKind::Admin
             | EntryKind::Calendar
             | EntryKind::Boot

@@ -73,6 +73,12 @@ pub enum EntryKind {
     Flag,
     /// `item`, `lot`, `expires_on`.
     CorrectExpiry,
+    /// `household`, `size`.
+    Register,
+    /// `household`, `new_card`, `size`.
+    SplitHousehold,
+    /// `household`, `new_card`, (`size`).
+    MergeHousehold,
 }
 
 /// One line of a basket or a waybill.
@@ -139,9 +145,13 @@ pub struct EntryRequest {
     /// The sequence number of this depot's entry to reverse or flag.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_sequence: Option<u64>,
-    /// The card that replaces `household`.
+    /// The card that replaces `household`, or on which those who leave it will collect.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub new_card: Option<Card>,
+    /// The number of persons who are registered, or who leave `household`. Without it, a merge moves all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 1, maximum = 255)]
+    pub size: Option<u8>,
     /// A part of a signed administrative operation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fragment: Option<Fragment>,
@@ -209,6 +219,7 @@ impl EntryRequest {
             book_quantity: None,
             target_sequence: None,
             new_card: None,
+            size: None,
             fragment: None,
             date: None,
             issued_on: None,
@@ -232,6 +243,7 @@ impl EntryRequest {
         match self.kind {
             Receive | Issue | Basket | Transfer | Confirm | Flag => false,
             Return => self.counterparty.is_none(),
+            Register | SplitHousehold | MergeHousehold => true,
             WriteOff | Count | Reverse | ReplaceCard | LateIssue | CorrectExpiry | Admin | Calendar | Boot => true,
         }
     }

@@ -2,7 +2,7 @@
 
 use super::{EntryKind, EntryRequest, LineRequest, QuantityError};
 use crate::{
-    Beneficiary, Card, CardNumber, Catalog, EncodeError, EncodedEntry, Entry, FlagTarget, Ledger, Line,
+    Beneficiary, Card, CardNumber, Catalog, EncodeError, EncodedEntry, Entry, FlagTarget, HouseholdEntry, Ledger, Line,
     version::FACTS_RULE_VERSION,
 };
 
@@ -183,6 +183,9 @@ impl EntryRequest {
                 old_card: self.take_card(find_card, "household")?,
                 new_card: take_field(&mut self.new_card, kind, "new_card")?,
             },
+            EntryKind::Register | EntryKind::SplitHousehold | EntryKind::MergeHousehold => {
+                Entry::Household(HouseholdEntry::take_fields(self, find_card)?)
+            }
             EntryKind::Admin => Entry::Admin(take_field(&mut self.fragment, kind, "fragment")?),
             EntryKind::Calendar | EntryKind::Boot => return Err(RequestError::SystemKind(kind)),
         })

@@ -35,6 +35,11 @@ impl Executor<'_> {
 
     /// Returns the allowance in the period of `date`, against which all later collections count too.
     pub fn get_allowance_on(&self, household: &Household, item: ItemIndex, date: Date) -> Option<Allowance> {
+        Some(self.carry_over(household, item, self.get_own_allowance(household, item, date)?))
+    }
+
+    /// As [`Executor::get_allowance_on`], but as if no persons had left or joined `household`.
+    pub(super) fn get_own_allowance(&self, household: &Household, item: ItemIndex, date: Date) -> Option<Allowance> {
         let limit = self.catalog.get_item(item)?.household_limit? * u64::from(household.get_size());
         let period = self.get_period(item, date)?;
         if self.has_released_rules() {
@@ -113,17 +118,39 @@ impl Executor<'_> {
         });
     }
 
-    /// Records that the depot handed `quantity` of `item` to `household` on `date`.
-    pub(super) fn add_usage(&self, household: &mut Household, item: ItemIndex, quantity: u64, date: Date) -> Charge {
+    /// Records that the depot handed `quantity` of `item` to `household`, now or on `late_date`.
+    pub(super) fn add_usage(
+        &self,
+        household: &mut Household,
+        item: ItemIndex,
+        quantity: u64,
+        late_date: Option<Date>,
+    ) -> Charge {
+        let date = late_date.unwrap_or(self.globals.date);
         let (collection, epoch) = (Collection { depot: self.depot, date }, self.settings.get_epoch());
         let delay_days = self.globals.date.count_days_since(date);
         let is_same_collection =
             |usage: &Usage| (usage.item, usage.collection, usage.epoch) == (item, collection, epoch);
+        // An ordinal tells whether a collection precedes persons' departure on the same day, as a late issue does.
+        let first_ordinal = self.get_first_ordinal(household).filter(|_| delay_days == 0);
+        if first_ordinal.is_some() && late_date.is_some() {
+            match household.usages.iter_mut().find(|usage| is_same_collection(usage) && usage.ordinal == Some(0)) {
+                Some(usage) => usage.quantity = usage.quantity.saturating_add(quantity),
+                None => {
+                    household.usages.push(Usage { item, quantity, collection, delay_days, epoch, ordinal: Some(0) })
+                }
+            }
+            return Charge::Usage { epoch, ordinal: 0 };
+        }
+        let first_ordinal = u32::from(first_ordinal.unwrap_or(0));
         // Depots that take turns must not grow a full record without bound.
         if self.has_version_3_rules()
             && household.usages.len() >= MAX_USAGE_COUNT
-            && let Some(index) =
-                household.usages.iter().rposition(|usage| is_same_collection(usage) && usage.delay_days == delay_days)
+            && let Some(index) = household.usages.iter().rposition(|usage| {
+                is_same_collection(usage)
+                    && usage.delay_days == delay_days
+                    && usage.ordinal.unwrap_or(0) >= first_ordinal
+            })
         {
             household.usages[index..].rotate_left(1);
         }
@@ -134,6 +161,7 @@ impl Executor<'_> {
             && usage.get_span_days() == 0
             && !usage.is_mixed_sum()
             && let Some(ordinal) = usage.ordinal
+            && ordinal >= first_ordinal
         {
             usage.quantity = usage.quantity.saturating_add(quantity);
             return Charge::Usage { epoch, ordinal };
@@ -151,7 +179,8 @@ impl Executor<'_> {
             ])
         } else {
             ordinals.max().map_or(0, |last| last.saturating_add(1))
-        });
+        })
+        .max(first_ordinal);
         household.usages.push(Usage { ordinal: Some(ordinal), ..new_usage });
         Charge::Usage { epoch, ordinal }
     }
@@ -225,7 +254,7 @@ impl Executor<'_> {
         clear_usages(household, &|_, date| date >= period_start);
         // What still counts is an advance, which stems from collections under a wrong date.
         if !self.has_version_3_rules()
-            || self.get_allowance(household, item).is_some_and(|allowance| allowance.used > 0)
+            || self.get_own_allowance(household, item, self.globals.date).is_some_and(|allowance| allowance.used > 0)
         {
             clear_usages(household, &|usage, date| date != usage.collection.date);
         }

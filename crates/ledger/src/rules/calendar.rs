@@ -2,7 +2,7 @@
 
 use super::Executor;
 use crate::{
-    AdminError, Block, Date, Entry,
+    AdminError, Block, Date, Entry, Operation,
     state::{DateRecord, ScheduledProposal},
 };
 
@@ -80,7 +80,11 @@ impl Executor<'_> {
         }
         if !applies_scheduled && date > self.globals.date {
             let mut proposals = self.transaction.scan((0, 0)..=(u64::MAX, u32::MAX));
-            proposals.try_for_each(|(_, ScheduledProposal(it))| it.check_reversible_on(date, &self.catalog))?;
+            let is_reversible = |operation: &Operation| match operation {
+                Operation::UndoDepots { depots, since } => self.list_depot_changes(depots, *since).is_empty(),
+                _ => operation.is_reversible(&self.catalog),
+            };
+            proposals.try_for_each(|(_, ScheduledProposal(it))| it.check_reversible_on(date, is_reversible))?;
         }
         match self.is_date_fixed {
             true => record.deferred_date = Some(date),

@@ -14,12 +14,11 @@ impl Executor<'_> {
     pub(super) fn execute_replace_card(&mut self, number: CardNumber, new_card: Card) -> Result<(), Rejection> {
         let old_card = self.resolve_card(number)?;
         let mut household = self.get_active_household(old_card)?.unwrap_or(Household::create_unregistered(self.depot));
-        let HouseholdStatus::Registered { home_depot, replacement_count, .. } = &mut household.status else {
+        let other_home_depot = self.find_other_home_depot(&household);
+        let HouseholdStatus::Registered { replacement_count, .. } = &mut household.status else {
             return Err(Rejection::UnregisteredCard(self.get_card(old_card)));
         };
-        if let Some(home_depot) =
-            home_depot.filter(|&depot| depot != self.depot && self.committee.members().contains(depot))
-        {
+        if let Some(home_depot) = other_home_depot {
             return Err(Rejection::NotHomeDepot(home_depot));
         }
         if *replacement_count >= MAX_REPLACEMENT_COUNT {
@@ -48,6 +47,11 @@ impl Executor<'_> {
             self.append_undo_record(&UndoRecord::ReplaceCard { old_card, new_card: new_id });
         }
         Ok(())
+    }
+
+    /// Returns the home depot of `household`, if that is another active depot.
+    pub(super) fn find_other_home_depot(&self, household: &Household) -> Option<NodeIndex> {
+        household.get_home_depot().filter(|&depot| depot != self.depot && self.committee.members().contains(depot))
     }
 
     pub(super) fn undo_replace_card(
@@ -132,14 +136,17 @@ impl Executor<'_> {
         cards.take_while(|&other| other != card).collect()
     }
 
-    /// Returns the household of `card`, or `None` if it has no record. Rejects a replaced or suspended card.
+    /// Returns the household of `card`, or `None` if it has no record. Rejects a replaced, suspended or merged card.
     pub(super) fn get_active_household(&self, card: CardNumber) -> Result<Option<Household>, Rejection> {
         let record = self.transaction.get(card);
         if let Some(CardRecord::Replaced { depot, date, .. }) = record {
             return Err(Rejection::ReplacedCard { card: self.get_card(card), depot, date });
         }
         match record.and_then(|record| self.read_household(record)) {
-            Some(household) if household.get_size() == 0 => Err(Rejection::SuspendedCard(self.get_card(card))),
+            Some(household) if household.get_size() == 0 => {
+                let (card, target) = (self.get_card(card), self.find_merge_target(&household));
+                Err(target.map_or(Rejection::SuspendedCard(card), |target| Rejection::MergedCard { card, target }))
+            }
             household => Ok(household),
         }
     }

@@ -1,7 +1,7 @@
 //! Merges a household's oldest collections into sums.
 
 use super::Executor;
-use crate::state::Usage;
+use crate::state::{Household, MemberChange, Usage};
 
 /// Beyond this number, a household's oldest usages are merged within their period.
 pub(super) const MAX_USAGE_COUNT: usize = 40;
@@ -10,18 +10,19 @@ const MAX_DEPOT_USAGE_COUNT: usize = 80;
 
 impl Executor<'_> {
     /// Bounds the size of a household's record without changing any period's sum.
-    pub(super) fn compact_usages(&self, usages: &mut Vec<Usage>) {
-        self.delete_expired_usages(usages);
+    pub(super) fn compact_usages(&self, household: &mut Household) {
+        self.delete_expired_usages(&mut household.usages);
         let sum_without_range = |earlier: &Usage, later: &Usage| {
             let last =
                 std::cmp::max_by_key(earlier, later, |usage| (usage.quantity > 0, self.settings.correct_date(usage)));
             Some(Usage { quantity: earlier.quantity.saturating_add(later.quantity), ordinal: None, ..*last })
         };
-        if usages.len() <= MAX_USAGE_COUNT {
+        if household.usages.len() <= MAX_USAGE_COUNT {
             return;
         }
+        let (departures, usages) = (&self.list_departures(household), &mut household.usages);
         if !self.has_version_3_rules() {
-            return self.merge_usages(usages, MAX_USAGE_COUNT, |_| true, sum_without_range);
+            return self.merge_usages(usages, departures, MAX_USAGE_COUNT, |_| true, sum_without_range);
         }
         // Items without a limit go first. A usage that officers cleared stays, so that its reversal refunds nothing.
         // So does one of today, whose ordinal would be used again.
@@ -38,8 +39,8 @@ impl Executor<'_> {
                 })
             })
         };
-        self.merge_usages(usages, MAX_USAGE_COUNT, is_unlimited, sum_within_depot);
-        self.merge_usages(usages, MAX_USAGE_COUNT, is_standing, sum_within_depot);
+        self.merge_usages(usages, departures, MAX_USAGE_COUNT, is_unlimited, sum_within_depot);
+        self.merge_usages(usages, departures, MAX_USAGE_COUNT, is_standing, sum_within_depot);
         // Only its usage has the booking date of a late issue, and officers' monthly cap bounds their number. A reversal
         // would take a depot's sum for a usage within its dates.
         let depot_sums =
@@ -56,14 +57,22 @@ impl Executor<'_> {
             earlier.ordinal.and(later.ordinal).map(|_| earlier.sum_across_depots(later, first_date))
         };
         let max_count = MAX_DEPOT_USAGE_COUNT + usages.iter().filter(|usage| !is_direct(usage)).count();
-        self.merge_usages(usages, max_count, |usage| is_direct(usage) && is_unlimited(usage), sum_across_depots);
-        self.merge_usages(usages, max_count, is_direct, sum_across_depots);
+        self.merge_usages(
+            usages,
+            departures,
+            max_count,
+            |usage| is_direct(usage) && is_unlimited(usage),
+            sum_across_depots,
+        );
+        self.merge_usages(usages, departures, max_count, is_direct, sum_across_depots);
     }
 
-    /// Merges the oldest eligible usages into later ones of their period, until at most `max_count` remain.
+    /// Merges the oldest eligible usages into later ones of their period, until at most `max_count` remain. No sum spans
+    /// one of `departures`.
     fn merge_usages(
         &self,
         usages: &mut Vec<Usage>,
+        departures: &[MemberChange],
         max_count: usize,
         is_eligible: impl Fn(&Usage) -> bool,
         compute_sum: impl Fn(&Usage, &Usage) -> Option<Usage>,
@@ -78,7 +87,13 @@ impl Executor<'_> {
                 // A correction that has moved both into one period may be undone.
                 let get_recorded_period =
                     |usage: &Usage| (usage.epoch, self.get_period(usage.item, usage.collection.date));
+                let is_on_one_side = |change: &MemberChange| {
+                    [&earlier, &*later]
+                        .iter()
+                        .all(|it| self.precedes_change(it, change) == self.precedes_change(&sum, change))
+                };
                 (self.is_same_period(later, &earlier)
+                    && departures.iter().all(is_on_one_side)
                     && (!self.has_version_3_rules() || get_recorded_period(later) == get_recorded_period(&earlier)))
                 .then_some((later, sum))
             });

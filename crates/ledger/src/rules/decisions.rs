@@ -89,6 +89,8 @@ impl Executor<'_> {
             Operation::RestoreAllowance { card, item } => {
                 vec![Subject::Allowance(get_first_card(*card), get_item_code(item))]
             }
+            // Each reference is checked when it applies.
+            Operation::ConfirmHouseholds(_) | Operation::RevokeHouseholds(_) => Vec::new(),
             Operation::CancelScheduled { nonce, .. } => vec![Subject::Scheduled(*nonce)],
             Operation::SetWeight { depot, .. } | Operation::SetDepotName { depot, .. } => {
                 vec![create_depot_setting(*depot)]

@@ -78,10 +78,20 @@ impl Executor<'_> {
             }
             let usages = household.usages.iter().filter(|usage| usage.item == item);
             let usages = usages.filter(|usage| period.contains(&self.settings.correct_date(usage)));
-            Some(usages.fold(allowance.limit, |remaining, usage| remaining.saturating_sub(usage.quantity)))
+            let departed_limit =
+                self.catalog.get_item(item)?.household_limit? * self.count_departed_members(household, date);
+            Some(usages.fold(allowance.limit.saturating_add(departed_limit), |remaining, usage| {
+                remaining.saturating_sub(usage.quantity)
+            }))
         };
-        let is_exceeded =
-            |line: &&Line| find_remaining(line.item).is_some_and(|remaining| sum_requested(lines, line) > remaining);
+        let is_exceeded = |line: &&Line| {
+            let quantity = sum_requested(lines, line);
+            let is_current = self.get_period(line.item, date) == self.get_period(line.item, self.globals.date);
+            let is_overdrawn = is_current.then(|| self.is_family_overdrawn(household, line.item, quantity, date));
+            is_overdrawn
+                .flatten()
+                .unwrap_or_else(|| find_remaining(line.item).is_some_and(|remaining| quantity > remaining))
+        };
         iter_distinct_items(lines).filter(is_exceeded).map(|line| line.item).collect()
     }
 
@@ -158,7 +168,8 @@ impl Executor<'_> {
             if late_date.is_none() || self.has_version_3_rules() && date == self.globals.date {
                 self.count_served_household(&household, lines)?;
             }
-            charges.extend(lines.iter().map(|line| self.add_usage(&mut household, line.item, line.quantity, date)));
+            charges
+                .extend(lines.iter().map(|line| self.add_usage(&mut household, line.item, line.quantity, late_date)));
         }
         // Items without a limit are recorded in case officers add one, but never cause a rejection for lack of quota.
         if !lines.iter().any(|line| self.has_limit(line.item))

@@ -30,6 +30,7 @@ mod quotas;
 mod reclassification;
 mod register;
 mod register_history;
+mod registration;
 mod released;
 mod reversal;
 mod settings;
@@ -52,13 +53,14 @@ pub(crate) use self::{
 pub use self::{
     expected_lots::{ExpectedLot, UnexpectedExpiry},
     register_history::{EntryTime, HouseholdState, RegisterEntry, RegisterHistory},
+    registration::{ChangeReference, HouseholdEntry, RegistrationPolicy},
 };
 use crate::{
     Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
     OperationResult, Outcome, Proposal, Rejection,
     state::{
-        CalendarRecord, Coordinators, Decision, DepotRecord, Globals, LinkKeyRecord, OfficerNames, Parcel, RuleVersion,
-        Settings, State, Stock, Transaction, Trie,
+        CalendarRecord, ChangeId, Coordinators, Decision, DepotRecord, Globals, LinkKeyRecord, OfficerNames, Parcel,
+        RuleVersion, Settings, State, Stock, Transaction, Trie,
     },
 };
 
@@ -114,6 +116,8 @@ pub(crate) struct Executor<'a> {
     evicted_depots: NodeSet,
     /// In a [`RegisterHistory`], the operations that the executing entry is known to have authorized.
     replayed_proposals: Option<Vec<Proposal>>,
+    /// The changes of members that officers have undone, for a [`RegisterHistory`].
+    undone_changes: Vec<ChangeId>,
 }
 
 /// Returns the state at height 0.
@@ -202,6 +206,7 @@ impl<'a> Executor<'a> {
             rejected_operation: None,
             evicted_depots: NodeSet::new(),
             replayed_proposals: None,
+            undone_changes: Vec::new(),
         }
     }
 
@@ -220,6 +225,7 @@ impl<'a> Executor<'a> {
             false => self.record_upgrade(),
         }
         self.collect_expired_households(entry_count);
+        self.delete_expired_changes(entry_count);
         if !self.has_released_rules() {
             match self.has_version_4_rules() {
                 true => self.start_block_date(block),
@@ -337,6 +343,7 @@ impl<'a> Executor<'a> {
             }
             Entry::Reverse { sequence, .. } => self.execute_reverse(sequence),
             Entry::ReplaceCard { old_card, new_card } => self.execute_replace_card(old_card, new_card),
+            Entry::Household(entry) => self.execute_household_entry(entry),
             Entry::Admin(fragment) => Ok(self.execute_fragment(fragment)?),
             Entry::Calendar { date } if self.has_released_rules() => {
                 self.record_legacy_date_report(self.depot, date);

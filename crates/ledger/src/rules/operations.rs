@@ -50,6 +50,9 @@ impl Executor<'_> {
             &Operation::Update(Update::SetUtcOffset { utc_offset }) => {
                 self.replace_catalog(Catalog { utc_offset, ..Catalog::clone(&self.catalog) })?
             }
+            &Operation::Update(Update::SetRegistration { is_enabled, daily_count, max_size }) => {
+                self.set_registration_policy(is_enabled, daily_count, max_size)?
+            }
             Operation::Update(update) => match self.resolve_update(update)? {
                 Operation::RegisterHouseholds(registrations) => {
                     registrations.iter().try_for_each(|registration| self.apply_registration(registration))?
@@ -60,6 +63,8 @@ impl Executor<'_> {
             Operation::RestoreAllowance { card, item } => self.restore_allowance(*card, self.find_item(item)?)?,
             Operation::RestoreCard { card } => self.restore_card(*card)?,
             Operation::ClearHomeDepot { card } => self.clear_home_depot(*card)?,
+            Operation::ConfirmHouseholds(references) => self.confirm_changes(references)?,
+            Operation::RevokeHouseholds(references) => self.revoke_changes(references)?,
             Operation::UndoDepots { depots, since } => self.undo_depots(depots, *since)?,
             Operation::MoveStock { from, to } => self.move_stock(*from, *to, None)?,
             &Operation::MoveStatedStock { from, to, is_counted, ref items, end_sequence } => {

@@ -39,8 +39,12 @@ impl Executor<'_> {
     }
 
     pub(super) fn charge_card_quota(&mut self) {
+        self.charge_card_quota_of(self.depot);
+    }
+
+    pub(super) fn charge_card_quota_of(&mut self, depot: NodeIndex) {
         self.globals.quota_card_count += 1;
-        self.update_quota_usage(self.depot, |usage| usage.card_count += 1);
+        self.update_quota_usage(depot, |usage| usage.card_count += 1);
     }
 
     pub(super) fn release_card_quota(&mut self, sponsor: NodeIndex) {

@@ -8,8 +8,8 @@ use crate::{
     card::get_register_index,
     entry::SHORT_CARD_BITS,
     state::{
-        CardHash, CardRecord, Household, HouseholdStatus, IndexedCard, NextRegisterIndex, Setting, SettingValue,
-        SuspensionNonces,
+        CardHash, CardRecord, Household, HouseholdStatus, IndexedCard, MergedHousehold, NextRegisterIndex, Setting,
+        SettingValue, SuspensionNonces,
     },
 };
 
@@ -82,6 +82,10 @@ impl Executor<'_> {
             let is_skipped = self.has_version_3_rules()
                 && *size > 0
                 && self.find_registered_household(*card).is_some_and(|household| household.get_size() == 0);
+            // The register may be older than a supervisor's change, whose persons it would count twice.
+            if *size > 0 && registrations.len() > 1 && self.has_provisional_change(*card) {
+                continue;
+            }
             if !is_skipped {
                 self.apply_registration(registration)?;
             } else if registrations.len() == 1 {
@@ -142,7 +146,7 @@ impl Executor<'_> {
     }
 
     /// Returns the household that holds or held `card`, with the identifier of its first card.
-    pub(super) fn find_first_card(&self, card: Card) -> Option<(CardNumber, Household)> {
+    pub fn find_first_card(&self, card: Card) -> Option<(CardNumber, Household)> {
         let (id, household) = self.find_former_holder(self.find_card_id(card)?)?;
         Some((household.first_card.unwrap_or(id), household))
     }
@@ -177,6 +181,15 @@ impl Executor<'_> {
         }
         let status = HouseholdStatus::Registered { size, home_depot, replacement_count: 0 };
         let household = record.unwrap_or(Household::create_unregistered(self.depot));
+        // A suspension is no merge, but a size that a wrong date applied early goes back to one.
+        if let Some(first_card) =
+            household.first_card.filter(|&card| self.transaction.get_size::<MergedHousehold>(card) > 0)
+            && size == 0
+            && household.get_size() > 0
+            && !self.is_restoring_setting
+        {
+            self.transaction.delete::<MergedHousehold>(first_card);
+        }
         self.put_household(current_card, Household { status, ..household });
     }
 
@@ -212,9 +225,16 @@ impl Executor<'_> {
         if self.has_released_rules() {
             household.usages.retain(|usage| usage.item != item);
         } else {
-            let Some(allowance) = self.get_allowance(&household, item).filter(|allowance| allowance.used > 0) else {
+            let own_allowance = self.get_own_allowance(&household, item, self.globals.date);
+            let Some(allowance) = own_allowance.filter(|allowance| allowance.used > 0) else {
                 let code = &self.catalog.items[usize::from(item)].code;
-                return Err(AdminError::Invalid(format!("card {card} has used no allowance of {code} in this period")));
+                let is_carried = self.get_allowance(&household, item).is_some_and(|allowance| allowance.used > 0);
+                return Err(AdminError::Invalid(match is_carried {
+                    false => format!("card {card} has used no allowance of {code} in this period"),
+                    true => format!(
+                        "the persons of card {card} collected {code} on their former card; restore that card's allowance"
+                    ),
+                }));
             };
             self.clear_usage(&mut household, item, allowance.period.start);
         }
@@ -255,7 +275,7 @@ impl Executor<'_> {
         if self.has_released_rules() {
             self.transaction.put(card, &CardRecord::Released(household));
         } else {
-            self.compact_usages(&mut household.usages);
+            self.compact_usages(&mut household);
             self.transaction.put(card, &CardRecord::Active(household));
         }
     }

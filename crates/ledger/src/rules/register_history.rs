@@ -9,13 +9,13 @@ use slotledger_crypto::{Digest, NodeIndex, Scheme};
 use super::{Executor, create_genesis_state};
 use crate::{
     Authorization, Batch, Block, Card, CardNumber, EncodedEntry, Entry, Genesis, OperationResult,
-    state::{CardRecord, DateRecord, Household, ReplacementOrigin, ScheduledProposal, State},
+    state::{CardRecord, ChangeId, DateRecord, Household, NextChangeId, ReplacementOrigin, ScheduledProposal, State},
 };
 
 /// A height and an index in that block.
 pub type EntryTime = (u64, usize);
 
-/// An applied entry of an operation, a date report, a boot, a card replacement or the reversal of one.
+/// An applied entry of an operation, a date report, a boot, a change of a card or household, or the reversal of one.
 pub struct RegisterEntry {
     /// Its position in the chain.
     pub time: EntryTime,
@@ -65,7 +65,7 @@ pub struct RegisterHistory {
     state: State,
     height: u64,
     changes: Changes,
-    /// The number that each replacement has among the entries that were executed here.
+    /// The number that each reversible entry has among the entries that were executed here.
     sequences: HashMap<EntryTime, u64>,
 }
 
@@ -78,10 +78,12 @@ struct Changes {
     sizes: HashMap<u64, u8>,
     /// By old and new card, the position of the last replacement and its household's id.
     replacements: HashMap<[CardNumber; 2], (EntryTime, u64)>,
-    /// By the position of a replacement, the nonce of the operation that undid it.
+    /// By the position of a replacement or a change of members, the nonce of the operation that undid it.
     undoing_nonces: HashMap<EntryTime, u64>,
     /// By replaced card, the nonce of the operation that undoes its replacement once no later one stands.
     deferred_nonces: HashMap<CardNumber, u64>,
+    /// The position of the entry behind each change of members.
+    change_times: HashMap<ChangeId, EntryTime>,
 }
 
 impl RegisterHistory {
@@ -127,7 +129,7 @@ impl RegisterHistory {
         }
     }
 
-    /// Returns the nonce of the officers' operation that undid the card replacement at `time`.
+    /// Returns the nonce of the officers' operation that undid the change of a card or household at `time`.
     pub fn find_undoing_nonce(&self, time: EntryTime) -> Option<u64> {
         self.changes.undoing_nonces.get(&time).copied()
     }
@@ -185,7 +187,8 @@ impl RegisterHistory {
             let mut new_results =
                 results.iter().map(|(_, result)| result).filter(|it| !known_nonces.contains(&it.nonce));
             let is_undoing = |result: &&OperationResult| {
-                result.error.is_none() && ["undo_depots", "restore_card"].contains(&result.operation.as_str())
+                result.error.is_none()
+                    && ["undo_depots", "restore_card", "revoke_households"].contains(&result.operation.as_str())
             };
             let undoing_nonce = new_results.find(is_undoing).map(|result| result.nonce);
             known_nonces = results.iter().map(|(_, result)| result.nonce).collect();
@@ -206,6 +209,14 @@ impl RegisterHistory {
                     None => {}
                 }
             }
+            if let Some(entry) = last_entry.filter(|it| matches!(it.entry, Entry::Household(_)))
+                && let Some(NextChangeId(next_id)) = executor.transaction.get(())
+            {
+                changes.change_times.entry(next_id - 1).or_insert(entry.time);
+            }
+            let undone_times =
+                executor.undone_changes.drain(..).filter_map(|id| changes.change_times.get(&id).copied());
+            changes.undoing_nonces.extend(undone_times.filter_map(|time| Some((time, undoing_nonce?))));
             // An operation on stock or collections fails here, and one that the ledger rejected is absent.
             let authorization = entries.get(step_index).and_then(|entry| entry.authorization.as_ref());
             executor.replayed_proposals = authorization.filter(|it| it.is_bundle).map(|it| it.proposals.clone());
@@ -213,9 +224,11 @@ impl RegisterHistory {
                 (executor.globals.next_nonce, executor.has_failed_authorization) = (proposal.nonce, false);
             }
         });
-        let replacements =
-            entries.iter().zip(result.sequences).filter(|(it, _)| matches!(it.entry, Entry::ReplaceCard { .. }));
-        self.sequences.extend(replacements.map(|(entry, sequence)| (entry.time, sequence)));
+        let reversible_entries = entries
+            .iter()
+            .zip(result.sequences)
+            .filter(|(it, _)| matches!(it.entry, Entry::ReplaceCard { .. } | Entry::Household(_)));
+        self.sequences.extend(reversible_entries.map(|(entry, sequence)| (entry.time, sequence)));
         (self.state, self.height) = (result.state, height);
     }
 

@@ -92,6 +92,7 @@ impl Executor<'_> {
                 }
             }
             UndoRecord::ReplaceCard { old_card, new_card } => self.undo_replace_card(sequence, old_card, new_card),
+            UndoRecord::MemberChange { id, .. } => self.reverse_change(sequence, id),
             UndoRecord::CorrectExpiry { item, old_parcels, new_lot } => {
                 self.undo_correct_expiry(sequence, item, old_parcels, &new_lot)
             }

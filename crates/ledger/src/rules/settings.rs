@@ -90,6 +90,11 @@ impl Executor<'_> {
             Operation::SetDepotName { depot, .. } => vec![Setting::DepotName(depot)],
             Operation::SetWeight { depot, .. } => vec![Setting::Weight(depot)],
             Operation::SetCoordinators { .. } => vec![Setting::Coordinators],
+            Operation::Update(Update::SetRegistration { is_enabled, daily_count, max_size }) => select_named([
+                (is_enabled.is_some(), Setting::Registration),
+                (daily_count.is_some(), Setting::DailyRegistrations),
+                (max_size.is_some(), Setting::RegistrationSize),
+            ]),
             _ => Vec::new(),
         }
     }
@@ -180,6 +185,14 @@ impl Executor<'_> {
                 daily_replacement_count: (*setting == Setting::DailyReplacements)
                     .then_some(limits.daily_replacement_count),
             },
+            Setting::Registration | Setting::DailyRegistrations | Setting::RegistrationSize => {
+                let policy = self.get_registration_policy();
+                Update::SetRegistration {
+                    is_enabled: (*setting == Setting::Registration).then_some(policy.is_enabled),
+                    daily_count: (*setting == Setting::DailyRegistrations).then_some(policy.daily_count),
+                    max_size: (*setting == Setting::RegistrationSize).then_some(policy.max_size),
+                }
+            }
             Setting::Recall(index, ref lot) => {
                 let is_recalled = self.transaction.get(index).is_some_and(|RecalledLots(lots)| lots.contains(lot));
                 let (item, lot) = (self.catalog.get_item(index)?.code.clone(), lot.clone());

@@ -23,6 +23,7 @@ struct Scope<'a> {
 impl Executor<'_> {
     /// Clears the collections that `depots` booked from `since` on, and returns each household to the card that it had before
     /// them. A replacement stands while another depot's replacement of the new card does, because that depot saw the household.
+    /// It also undoes their provisional changes of the register.
     pub(super) fn undo_depots(&mut self, depots: &[NodeIndex], since: Date) -> Result<(), AdminError> {
         let scope = Scope { depots, since };
         let (mut charged_cards, mut replaced_cards, mut mixed_sum_card) = (Vec::new(), Vec::new(), None);
@@ -70,6 +71,7 @@ impl Executor<'_> {
                 self.iter_replacements(card).all(|(_, depot, date)| depots.contains(&depot) && date >= since)
             });
         }
+        is_changed |= self.undo_depot_changes(depots, since);
         if !is_changed && replaced_cards.is_empty() {
             return Err(AdminError::Invalid(format!("depots {depots:?} have changed no household since {since}")));
         }

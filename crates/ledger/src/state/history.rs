@@ -117,6 +117,9 @@ pub(crate) enum Setting {
     DepotName(NodeIndex),
     Weight(NodeIndex),
     Coordinators,
+    Registration,
+    DailyRegistrations,
+    RegistrationSize,
 }
 
 /// A setting with the operation that gives it a value, or `None` if it has none.

@@ -46,7 +46,8 @@ pub(crate) struct Household {
     pub status: HouseholdStatus,
     /// In order of execution. The first rule version keeps at most one for each item.
     pub usages: Vec<Usage>,
-    /// The card before its replacements. Unlike a later card, it can never pass to another household.
+    /// The card before its replacements. Unlike a later card, it can never pass to another household. A household that
+    /// persons have left or joined always has it.
     #[serde(skip)]
     pub first_card: Option<CardNumber>,
 }

@@ -7,6 +7,7 @@ mod history;
 mod household;
 mod last_counts;
 mod records;
+mod registration;
 mod transaction;
 mod trie;
 mod undo;
@@ -24,6 +25,7 @@ pub(crate) use self::{
     household::*,
     last_counts::*,
     records::*,
+    registration::*,
     transaction::Transaction,
     trie::{StreamDecoder, Trie},
     undo::*,

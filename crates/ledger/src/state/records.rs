@@ -6,15 +6,16 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{
-    BundleRecord, CancelledArrivals, CardRecord, ClearedUsages, Coordinators, CorrectedReport, CountEffects,
-    CountHistory, CountRulesStart, DateHistory, DateJumps, DateRecord, Decision, EmptiedLots, ExternalChanges,
-    FormerActivity, ItemHistory, LastCounts, LastRestart, LotHistory, LotHistoryStart, OfficerNames, PrecedingCount,
-    PublicationRecord, PublishedBody, ReadinessReport, Reassignment, RecallDates, Record, RefundedRanges,
-    ReplacementChange, ReplacementOrigin, SettingValue, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
+    BundleRecord, CancelledArrivals, CardRecord, ChangeId, ChangeLink, ClearedUsages, Coordinators, CorrectedReport,
+    CountEffects, CountHistory, CountRulesStart, DailyChangeCount, DateHistory, DateJumps, DateRecord, Decision,
+    EmptiedLots, ExternalChanges, FormerActivity, ItemHistory, LastCounts, LastRestart, LotHistory, LotHistoryStart,
+    MergedHousehold, NextChangeId, OfficerNames, PrecedingCount, ProvisionalChange, PublicationRecord, PublishedBody,
+    ReadinessReport, Reassignment, RecallDates, Record, RefundedRanges, ReplacementChange, ReplacementOrigin,
+    SettingValue, SettledChange, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
-    Operation, OperationResult, Proposal, ReasonCode,
+    Operation, OperationResult, Proposal, ReasonCode, RegistrationPolicy,
 };
 
 /// The receiving depot, the sending depot and the item of a transfer.
@@ -107,6 +108,13 @@ define_tables! {
     PublishedBody: (NodeIndex, u64),
     Decision: u64,
     ReadinessReport: NodeIndex,
+    RegistrationPolicy: (),
+    NextChangeId: (),
+    ProvisionalChange: ChangeId,
+    SettledChange: ChangeId,
+    ChangeLink: (CardNumber, (u16, u32)),
+    MergedHousehold: CardNumber,
+    DailyChangeCount: NodeIndex,
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.

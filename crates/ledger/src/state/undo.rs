@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use slotledger_crypto::NodeIndex;
 
-use super::{Lot, Parcel, Shipment, sum_quantities};
+use super::{ChangeId, Lot, Parcel, Shipment, sum_quantities};
 use crate::{
     CardNumber, Collection, Date, DecodeError, ItemIndex,
     entry::{FieldReader, FieldWriter},
@@ -50,6 +50,11 @@ pub(crate) enum UndoRecord {
     },
     /// An issue of several lines, from rule version 3.
     Basket(#[serde(serialize_with = "serialize_packed", deserialize_with = "deserialize_packed")] Handover),
+    /// Officers set `is_undone`, which leaves the size that the log was charged as it is.
+    MemberChange {
+        id: ChangeId,
+        is_undone: bool,
+    },
 }
 
 impl UndoRecord {

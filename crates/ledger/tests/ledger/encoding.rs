@@ -2,7 +2,7 @@
 
 use proptest::{collection::vec, option, prelude::*};
 use slotledger_ledger::{
-    Beneficiary, Card, Date, DecodeError, EncodeError, EncodedEntry, Entry, FlagTarget, Fragment, Line,
+    Beneficiary, Card, Date, DecodeError, EncodeError, EncodedEntry, Entry, FlagTarget, Fragment, HouseholdEntry, Line,
     MAX_ENTRY_BYTES, MAX_QUANTITY, REGISTER_INDEX_BASE, ReasonCode,
 };
 use strum::VariantArray;
@@ -79,6 +79,13 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
         ),
         (generate_integer(64), reason, any::<bool>()).prop_map(|(sequence, reason, ignores_later_counts)| {
             Entry::Reverse { sequence, reason, ignores_later_counts }
+        }),
+        (card.clone(), new_card.clone(), 1..=u8::MAX, 0..4).prop_map(|(source, new_card, size, form)| {
+            Entry::Household(match form {
+                0 => HouseholdEntry::Register { card: new_card, size },
+                1 => HouseholdEntry::Split { source, new_card, size },
+                _ => HouseholdEntry::Merge { source, new_card, size: (form == 2).then_some(size) },
+            })
         }),
         (card, new_card).prop_map(|(old_card, new_card)| Entry::ReplaceCard { old_card, new_card }),
         date.clone().prop_map(|date| Entry::Calendar { date }),

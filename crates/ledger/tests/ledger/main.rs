@@ -32,6 +32,7 @@ mod periods;
 mod physical_stock;
 mod rations;
 mod reference;
+mod registration;
 mod requests;
 mod salts;
 mod scheduling;

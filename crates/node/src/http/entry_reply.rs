@@ -89,7 +89,7 @@ pub(super) fn describe_submission(
             }
             reply.expired_lot = ledger.find_expired_lot(depot, position.sequence, reading.date);
             reply.reversed_by = find_reversal(reader, ledger, depot, position.sequence)?;
-            if outcome.is_applied() && is_withdrawn_replacement(reader, ledger, depot, &reply)? {
+            if outcome.is_applied() && is_change_undone(reader, ledger, depot, &reply)? {
                 reply.reversed_by.get_or_insert(ReversedBy { sequence: None, height: None, reason_code: None });
             }
             // Only the state's bounded log can show that no reversal is in a later gap.
@@ -159,13 +159,19 @@ fn find_reversal(
     })
 }
 
-/// Returns whether the applied entry of `reply` replaced a card, and that replacement no longer stands.
-fn is_withdrawn_replacement(
+/// Returns whether the applied entry of `reply` changed a card or a household, and that change no longer stands.
+fn is_change_undone(
     reader: &Reader,
     ledger: &Ledger,
     depot: NodeIndex,
     reply: &EntryReply,
 ) -> Result<bool, StorageError> {
+    if reply.entry.kind != EntryKind::ReplaceCard {
+        let is_change =
+            matches!(reply.entry.kind, EntryKind::Register | EntryKind::SplitHousehold | EntryKind::MergeHousehold);
+        let change = reply.sequence.zip(reply.entry.new_card.or(reply.entry.household)).filter(|_| is_change);
+        return Ok(change.is_some_and(|(sequence, card)| ledger.is_change_undone(depot, sequence, card)));
+    }
     let Some((old_card, new_card)) = reply.entry.household.zip(reply.entry.new_card) else { return Ok(false) };
     if ledger.get_replacement(old_card) != Some((new_card, depot)) {
         return Ok(true);

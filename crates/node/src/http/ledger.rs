@@ -5,7 +5,8 @@ use axum::response::Response;
 use serde::Deserialize;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{
-    AtHeight, Balances, Depots, Flags, Lots, RecalledLots, Signer, Signers, Transfers, Waybills,
+    AtHeight, Balances, Depots, Flags, Households, Lots, ProvisionalChanges, RecalledLots, Signer, Signers, Transfers,
+    Waybills,
 };
 use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView, ItemIndex};
 use utoipa::IntoParams;
@@ -159,6 +160,33 @@ pub(super) async fn get_household(
 ) -> Result<ReadReply<HouseholdView>, Problem> {
     let card: Card = card.parse().map_err(Problem::unprocessable)?;
     Ok(reading.create_reply(reading.ledger.get_household(card)))
+}
+
+/// List the registered households
+#[utoipa::path(get, path = "/v1/register", params(DepotFilter, ReadParameters), responses(
+    (status = 200, description = "All households, or those whose home is the depot", body = AtHeight<Households>),
+    (status = 404, description = "No such depot"),
+))]
+pub(super) async fn get_register(
+    QueryParameters(filter): QueryParameters<DepotFilter>,
+    reading: ReadSnapshot,
+) -> Result<Response, Problem> {
+    let (head, depot) = (reading.create_reply(Households { households: Vec::new() }), filter.resolve_depot(&reading)?);
+    stream_rows(head, "households", own_rows!(reading.ledger.iter_register(depot))).await
+}
+
+/// List the registrations, splits and merges that officers have not confirmed
+#[utoipa::path(get, path = "/v1/register/provisional", params(DepotFilter, ReadParameters), responses(
+    (status = 200, description = "The changes of all depots, or of one", body = AtHeight<ProvisionalChanges>),
+    (status = 404, description = "No such depot"),
+))]
+pub(super) async fn get_provisional_changes(
+    QueryParameters(filter): QueryParameters<DepotFilter>,
+    reading: ReadSnapshot,
+) -> Result<Response, Problem> {
+    let (head, depot) =
+        (reading.create_reply(ProvisionalChanges { changes: Vec::new() }), filter.resolve_depot(&reading)?);
+    stream_rows(head, "changes", own_rows!(reading.ledger.iter_provisional_changes(depot))).await
 }
 
 /// Get the officers, the next nonce and the latest administrative operations

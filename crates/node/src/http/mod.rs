@@ -67,6 +67,8 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(stocktake::get_stocktake))
         .routes(routes!(ledger::get_catalog))
         .routes(routes!(ledger::get_household))
+        .routes(routes!(ledger::get_register))
+        .routes(routes!(ledger::get_provisional_changes))
         .routes(routes!(ledger::get_transfers))
         .routes(routes!(ledger::get_waybills))
         .routes(routes!(ledger::get_flags))

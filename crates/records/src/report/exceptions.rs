@@ -9,8 +9,8 @@ use rustc_hash::FxHashSet;
 use serde::Serialize;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
-    Beneficiary, Card, Catalog, Date, Entry, EntryKind, EntryRequest, ItemIndex, Labels, Ledger, LotCode, Movement,
-    MovementKind, Operation, Proposal, ReasonCode, Update,
+    Beneficiary, Card, Catalog, Date, Entry, EntryKind, EntryRequest, HouseholdEntry, ItemIndex, Labels, Ledger,
+    LotCode, Movement, MovementKind, Operation, Proposal, ReasonCode, Update,
 };
 
 use super::{
@@ -39,6 +39,9 @@ pub enum ExceptionKind {
     ExpiryCorrection,
     Operation,
     Reclassification,
+    Registration,
+    HouseholdSplit,
+    HouseholdMerge,
 }
 
 /// One exception, or one item and lot of it.
@@ -204,10 +207,23 @@ impl Classifier<'_> {
             Entry::Reverse { .. } => Reversal,
             Entry::Return { .. } => Return,
             Entry::ReplaceCard { .. } => CardReplacement,
+            Entry::Household(HouseholdEntry::Register { .. }) => Registration,
+            Entry::Household(HouseholdEntry::Split { .. }) => HouseholdSplit,
+            Entry::Household(HouseholdEntry::Merge { .. }) => HouseholdMerge,
             Entry::Flag(_) => Flag,
             Entry::CorrectExpiry { .. } => ExpiryCorrection,
-            _ if has_loss => TransitLoss,
-            _ => return,
+            Entry::Confirm { .. } | Entry::ConfirmLines { .. } if has_loss => TransitLoss,
+            Entry::Confirm { .. }
+            | Entry::ConfirmLines { .. }
+            | Entry::Count { .. }
+            | Entry::Receive { .. }
+            | Entry::Transfer { .. }
+            | Entry::Convoy { .. }
+            | Entry::Calendar { .. }
+            | Entry::DateAbstention
+            | Entry::ElapsedDay { .. }
+            | Entry::CorrectedCalendar { .. }
+            | Entry::Boot { .. } => return,
         };
         let (catalog, (mut request, submitter)) = (self.ledger.catalog(), entry.describe(self.ledger));
         request.household = request.household.or(operation_card);
@@ -304,6 +320,11 @@ fn is_shown(exception: ExceptionKind, movement: &Movement) -> bool {
 fn describe_request(request: &EntryRequest) -> Option<String> {
     Some(match request.kind {
         EntryKind::ReplaceCard => format!("the new card is {}", request.new_card?),
+        EntryKind::Register => format!("size {}", request.size?),
+        EntryKind::SplitHousehold | EntryKind::MergeHousehold => {
+            let size = request.size.map_or_else(|| "all".to_owned(), |size| size.to_string());
+            format!("{size} of its persons moved to card {}", request.new_card?)
+        }
         EntryKind::CorrectExpiry => format!("{} expires on {}", request.item.as_ref()?, request.expires_on?),
         _ => format!("waybill {}", request.waybill?),
     })
@@ -312,6 +333,9 @@ fn describe_request(request: &EntryRequest) -> Option<String> {
 fn get_card(operation: &Operation) -> Option<Card> {
     match operation {
         Operation::RegisterHouseholds(households) if households.len() == 1 => Some(households[0].card),
+        Operation::ConfirmHouseholds(changes) | Operation::RevokeHouseholds(changes) if changes.len() == 1 => {
+            Some(changes[0].household)
+        }
         Operation::RestoreAllowance { card, .. }
         | Operation::RestoreCard { card }
         | Operation::Update(Update::RegisterHouseholds { card, .. })

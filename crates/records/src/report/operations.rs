@@ -31,7 +31,10 @@ impl History {
             let &CommittedEntry { position, depot, ref entry, is_applied, movements, .. } = committed;
             let is_event = match entry {
                 Entry::Reverse { .. } => movements.is_empty(),
-                _ => entry.is_system() || matches!(entry, Entry::Admin(_) | Entry::ReplaceCard { .. }),
+                _ => {
+                    entry.is_system()
+                        || matches!(entry, Entry::Admin(_) | Entry::ReplaceCard { .. } | Entry::Household(_))
+                }
             };
             if is_applied && is_event {
                 let time = (position.height, position.index);

@@ -57,7 +57,8 @@ impl Replica {
         let is_downtime_overnight = self.is_downtime_overnight.or(repetition.get_downtime_answer());
         let queued = &self.queue.list_queued_submissions(store)?;
         let queued_requests = queued.iter().map(|submission| view.ledger.describe_entry(&submission.entry));
-        let pending_replacements = queued_requests.filter_map(|it| it.household.zip(it.new_card)).collect();
+        let replacements = queued_requests.filter(|request| request.kind == EntryKind::ReplaceCard);
+        let pending_replacements = replacements.filter_map(|it| it.household.zip(it.new_card)).collect();
         let comparison = Comparison {
             view,
             calendar: &self.calendar,

@@ -89,6 +89,7 @@ impl<'a> Event<'a> {
         (left.kind == right.kind || self.is_issue() && other.is_issue())
             && find_recipient(left) == find_recipient(right)
             && (left.counterparty, left.target_sequence) == (right.counterparty, right.target_sequence)
+            && (left.kind == EntryKind::ReplaceCard || left.new_card == right.new_card)
             && left.waybill.zip(right.waybill).is_none_or(|(left, right)| left == right)
     }
 

@@ -88,6 +88,11 @@ pub fn build_operation(
                 ends_suspension,
             })
         }
+        Change::SetRegistration { is_enabled, daily_count, max_size } => {
+            Operation::Update(Update::SetRegistration { is_enabled: Some(is_enabled), daily_count, max_size })
+        }
+        Change::ConfirmHouseholds(review) => Operation::ConfirmHouseholds(review.select_changes(client)?),
+        Change::RevokeHouseholds(review) => Operation::RevokeHouseholds(review.select_changes(client)?),
         Change::ClearHomeDepot { card } => Operation::ClearHomeDepot { card },
         Change::RestoreCard { card } => {
             ensure!(fetch_household(client, card)?.card != card, "card {card} is not replaced");
@@ -253,7 +258,8 @@ fn resolve_update(client: &Client, catalog: &Catalog, view: &AdminView, update: 
 
 fn fetch_registered_household(client: &Client, card: Card) -> anyhow::Result<Option<HouseholdView>> {
     let household = fetch_household(client, card)?;
-    Ok(matches!(household.status, CardStatus::Registered | CardStatus::Suspended).then_some(household))
+    Ok(matches!(household.status, CardStatus::Registered | CardStatus::Suspended | CardStatus::Merged)
+        .then_some(household))
 }
 
 /// Returns the household that holds `card`, or that held it before a replacement.

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use slotledger_ledger::{Card, Date, LotCode, RecipientKind, UtcOffset};
 
+use super::review::ReviewArguments;
+
 #[derive(Clone, clap::Parser)]
 #[command(name = "CHANGE", no_binary_name = true)]
 pub enum Change {
@@ -46,11 +48,28 @@ pub enum Change {
         #[arg(long, value_name = "DEPOT")]
         home_depot: Option<String>,
     },
+    /// Set whether supervisors may register, split and merge households; an omitted option keeps its value
+    SetRegistration {
+        #[arg(action = clap::ArgAction::Set)]
+        is_enabled: bool,
+        /// The most such changes of one depot in a day [initially: 100]
+        #[arg(long, value_name = "COUNT")]
+        daily_count: Option<u32>,
+        /// The most persons in a household that a supervisor registers [initially: 15]
+        #[arg(long, value_name = "PERSONS")]
+        max_size: Option<u8>,
+    },
+    /// Make supervisors' registrations, splits and merges final
+    #[command(alias = "confirm-household")]
+    ConfirmHouseholds(ReviewArguments),
+    /// Undo supervisors' registrations, splits and merges, and suspend their new cards
+    #[command(alias = "revoke-household")]
+    RevokeHouseholds(ReviewArguments),
     /// Remove a household's home depot
     ClearHomeDepot { card: Card },
     /// Return a household to a card that was replaced
     RestoreCard { card: Card },
-    /// Undo the card replacements of depots, and return the allowances that they charged
+    /// Undo the card replacements and provisional households of depots, and return the allowances that they charged
     UndoDepots {
         #[arg(required = true)]
         depots: Vec<String>,

@@ -4,6 +4,7 @@ mod build;
 mod change;
 mod draft;
 mod early_changes;
+mod review;
 mod warnings;
 
 use std::collections::BTreeSet;

@@ -50,6 +50,10 @@ impl Comparison {
             | Operation::MoveStatedStock { from: depot, .. } => format!("member {depot}"),
             Operation::SuspendDepots { depots, .. } => format!("member {}", depots[0]),
             Operation::ResumeDepots { depots, .. } => format!("member {}", depots[0].depot),
+            // Such an operation outdates no other, and has a name that none shares.
+            Operation::ConfirmHouseholds(_) | Operation::RevokeHouseholds(_) => {
+                format!("review {}", self.fixture.ledger.height())
+            }
             Operation::UndoDepots { depots, .. } => format!("undo {}", depots[0]),
             _ => format!("{} {} {}", operation.name(), fields["depot"], fields["nonce"]),
         }

@@ -33,7 +33,7 @@ impl Generator {
         let expires_on = line["lot"].as_str().map(|lot| get_expiry_date(&lot.parse().unwrap()));
         let (counterparty, sequence) =
             (rng.random_range(0..4), ledger.get_next_sequence(depot).saturating_sub(rng.random_range(0..25)));
-        let (kind_index, loss_reason) = (rng.random_range(0..25), rng.random_bool(0.3).then_some("missing"));
+        let (kind_index, loss_reason) = (rng.random_range(0..29), rng.random_bool(0.3).then_some("missing"));
         let transfers = ledger.get_transfers(Some(depot));
         let sent_waybill = transfers.iter().filter(|it| it.sender == depot).choose(rng).map_or(0, |it| it.waybill);
         if let Some(transfer) = transfers.iter().filter(|it| it.receiver == depot && kind_index < 4).choose(rng) {
@@ -69,6 +69,18 @@ impl Generator {
                 self.cards.push(format!("{}{}", ["N-", "100"].choose(rng).unwrap(), self.cards.len()).parse().unwrap());
                 vec![json!({"kind": "replace_card", "household": card, "new_card": self.cards.last()})]
             }
+            25 | 26 => {
+                self.cards.push(format!("{}{}", ["N-", "100"].choose(rng).unwrap(), self.cards.len()).parse().unwrap());
+                let (new_card, size) = (self.cards.iter().rev().take(3).choose(rng), rng.random_range(1..5));
+                vec![match kind_index {
+                    25 => json!({"kind": "register", "household": new_card, "size": size}),
+                    _ => json!({"kind": "split_household", "household": card, "new_card": new_card, "size": 1}),
+                }]
+            }
+            27 => {
+                let (new_card, size) = (self.cards.choose(rng), rng.random::<bool>().then_some(1));
+                vec![json!({"kind": "merge_household", "household": card, "new_card": new_card, "size": size})]
+            }
             19 => vec![json!({"kind": "flag", "target_sequence": sequence})],
             20 => {
                 vec![json!({"kind": "correct_expiry", "item": "amoxicillin", "lot": "1", "expires_on": "2020-01-01"})]
@@ -87,7 +99,7 @@ impl Generator {
             json!({"item": "amoxicillin", "lot": rng.random_range(0..3).to_string()}),
         );
         let create_new_key = || ProvenKey::new(&create_key(3000 + ledger.height() as u16));
-        let operation = match rng.random_range(0..29) {
+        let operation = match rng.random_range(0..33) {
             0 => {
                 json!({"set_item": {"code": "rice", "name": format!("Rice {depot}"), "category": "ration", "unit": "kg"}})
             }
@@ -160,6 +172,15 @@ impl Generator {
             23 => json!({"set_depot_name": {"depot": depot, "name": format!("Site {depot}")}}),
             24 => json!({"set_late_issues": rng.random_bool(0.7).then(|| json!({"max_age_days": 12}))}),
             25 => json!({"set_depot_limits": {"daily_household_count": 1000, "daily_replacement_count": 1000}}),
+            29 => {
+                let (is_enabled, daily_count) =
+                    (rng.random_bool(0.8), rng.random::<bool>().then(|| rng.random_range(1..4)));
+                json!({"update": {"set_registration": {"is_enabled": is_enabled, "daily_count": daily_count, "max_size": 3}}})
+            }
+            index @ 30..=32 => {
+                let changes = ledger.iter_provisional_changes(None).map(|view| view.change).choose_multiple(rng, 2);
+                json!({if index == 30 { "revoke_households" } else { "confirm_households" }: changes})
+            }
             26 => {
                 let (size, home_depot) = (rng.random::<bool>().then_some(2), rng.random::<bool>().then_some(depot));
                 json!({"update": {"register_households": {"card": card, "size": size, "home_depot": home_depot, "ends_suspension": true}}})
@@ -174,7 +195,7 @@ impl Generator {
     /// Returns a later date for some of the operations that a correction of the date takes back.
     pub fn generate_effective_date(&mut self, ledger: &Ledger, operation: &Operation) -> Option<Date> {
         let date = ledger.date().add_days(self.rng.random_range(1..20));
-        let irreversible_names = ["set_officers", "set_date"];
+        let irreversible_names = ["set_officers", "set_date", "confirm_households", "revoke_households"];
         (operation.rotation().is_none()
             && !irreversible_names.contains(&operation.name())
             && self.rng.random_bool(0.25))

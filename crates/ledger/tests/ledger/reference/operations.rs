@@ -90,7 +90,9 @@ impl Model {
                     }
                     household.withdraw_undone_cards();
                 }
-                require(is_changed)?;
+                let indexes = self.find_depot_changes(&depots, since);
+                self.undo_changes(&indexes, false);
+                require(is_changed || !indexes.is_empty())?;
             }
             Operation::RecallLot { item, lot } => {
                 require(self.recalled_goods.insert((self.catalog.find_item(&item)?, Some(lot))))?
@@ -99,6 +101,11 @@ impl Model {
                 require(self.recalled_goods.remove(&(self.catalog.find_item(&item)?, Some(lot))))?
             }
             Operation::SetDate(date) => {
+                // No correction takes back the undoing of a provisional change.
+                for (_, operation) in self.scheduled_operations.range(..=(date, u64::MAX)) {
+                    let Operation::UndoDepots { depots, since } = operation else { continue };
+                    require(self.find_depot_changes(depots, *since).is_empty())?;
+                }
                 self.date = date;
                 self.reports.clear();
             }
@@ -136,6 +143,14 @@ impl Model {
                 size.map_or(household.size.map(drop), |size| household.set_size(size, nonce))?;
                 household.home_depot = home_depot.or(household.home_depot);
             }
+            Operation::Update(Update::SetRegistration { is_enabled, daily_count, max_size }) => {
+                let policy = &mut self.registration;
+                policy.is_enabled = is_enabled.unwrap_or(policy.is_enabled);
+                policy.daily_count = daily_count.unwrap_or(policy.daily_count);
+                policy.max_size = max_size.unwrap_or(policy.max_size);
+            }
+            Operation::ConfirmHouseholds(references) => self.review_changes(&references, true)?,
+            Operation::RevokeHouseholds(references) => self.review_changes(&references, false)?,
             Operation::Update(update) => unreachable!("the generator does not produce {update:?}"),
             Operation::CancelScheduled { nonce, effective_height } => {
                 let is_named = |&(date, other): &(Date, u64), _: &mut Operation| {

@@ -41,10 +41,20 @@ pub fn list_search_keys(entry: &Entry) -> Vec<i64> {
         | Entry::WriteOff { line, .. }
         | Entry::Count { line, .. } => (std::slice::from_ref(line), Vec::new()),
         &Entry::ReplaceCard { old_card, new_card } => (&[], vec![old_card.into(), new_card]),
+        Entry::Household(entry) => {
+            (&[], entry.get_source().map(Card::from).into_iter().chain([entry.get_target()]).collect())
+        }
         &Entry::Flag(FlagTarget::Card(card)) => (&[], vec![card.into()]),
         &Entry::CorrectExpiry { item, .. } => return vec![get_item_key(item)],
         Entry::Return { .. } => return vec![NO_CARD_KEY],
-        _ => return Vec::new(),
+        Entry::Reverse { .. }
+        | Entry::Flag(FlagTarget::Entry(_))
+        | Entry::Admin(_)
+        | Entry::Calendar { .. }
+        | Entry::DateAbstention
+        | Entry::ElapsedDay { .. }
+        | Entry::CorrectedCalendar { .. }
+        | Entry::Boot { .. } => return Vec::new(),
     };
     lines.iter().map(|line| get_item_key(line.item)).chain(cards.into_iter().map(get_card_key)).collect()
 }

@@ -1,0 +1,143 @@
+//! Stores, finds and expires the changes of households' members.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    CardNumber, Date,
+    rules::Executor,
+    state::{
+        ChangeId, ChangeLink, Departure, Household, HouseholdStatus, MemberChange, MergedHousehold, NextChangeId,
+        ProvisionalChange, SettledChange,
+    },
+};
+
+/// The highest ordinal that a collection on its booking date can have.
+const MAX_ORDINAL: u16 = 0xfe;
+
+impl Executor<'_> {
+    /// Sets the size of the registered `household` of `card`, and returns its first card.
+    pub(super) fn resize_household(&mut self, card: CardNumber, mut household: Household, new_size: u8) -> CardNumber {
+        if let HouseholdStatus::Registered { size, .. } = &mut household.status {
+            *size = new_size;
+        }
+        let first_card = household.first_card.unwrap_or(card);
+        self.put_household(card, household);
+        first_card
+    }
+
+    /// Takes up to `size` persons, who join the household `target`, from the household that holds or held `card`.
+    pub(super) fn remove_members(&mut self, card: CardNumber, size: u8, target: CardNumber) -> Option<Departure> {
+        let (card, household) = self.find_former_holder(card)?;
+        let today = (self.globals.date, self.settings.get_epoch(), 0);
+        let usages = household.usages.iter().filter(|it| (it.collection.date, it.epoch, it.delay_days) == today);
+        let ordinals = usages.filter_map(|usage| usage.get_last_ordinal());
+        let last_ordinal = ordinals.chain(self.get_first_ordinal(&household)).max().unwrap_or(0);
+        let (old_size, next_ordinal) = (household.get_size(), (last_ordinal + 1).min(MAX_ORDINAL) as u8);
+        let remaining_size = old_size.saturating_sub(size);
+        let source = self.resize_household(card, household, remaining_size);
+        if old_size > 0 && remaining_size == 0 {
+            self.transaction.put(source, &MergedHousehold { target });
+        }
+        Some(Departure { source, remaining_size, next_ordinal, undone_id: None })
+    }
+
+    /// Numbers `change`, charges its depot and lists it under its households. The caller stores it.
+    pub(super) fn link_change(&mut self, change: &MemberChange) -> ChangeId {
+        let NextChangeId(id) = self.transaction.get(()).unwrap_or_default();
+        self.transaction.put((), &NextChangeId(id + 1));
+        self.charge_card_quota_of(change.depot);
+        for first_card in change.iter_households() {
+            self.transaction.put(get_link_id(first_card, id), &ChangeLink);
+            // Only a household that names its first card looks for changes, so that other issues cost no lookup.
+            if change.departure.is_some()
+                && let Some(household @ Household { first_card: None, .. }) = self.get_household(first_card)
+            {
+                self.put_household(first_card, Household { first_card: Some(first_card), ..household });
+            }
+        }
+        id
+    }
+
+    /// Ends the provisional status of `change`.
+    pub(super) fn settle_change(&mut self, id: ChangeId, change: &MemberChange) {
+        self.transaction.delete::<ProvisionalChange>(id);
+        match change.departure {
+            Some(_) => _ = self.transaction.put(id, &SettledChange(*change)),
+            None => self.unlink_change(id, change),
+        }
+    }
+
+    fn unlink_change(&mut self, id: ChangeId, change: &MemberChange) {
+        change.iter_households().for_each(|card| self.transaction.delete::<ChangeLink>(get_link_id(card, id)));
+        self.release_card_quota(change.depot);
+    }
+
+    /// Deletes the oldest settled changes that no kept collection precedes, at most twice `entry_count`.
+    pub(in crate::rules) fn delete_expired_changes(&mut self, entry_count: usize) {
+        let mut changes = self.parent.scan::<SettledChange>(0..=ChangeId::MAX).take(2 * entry_count).peekable();
+        if changes.peek().is_none() {
+            return;
+        }
+        let start = self.get_change_retention_start();
+        for (id, SettledChange(change)) in changes {
+            if self.get_latest_date(&change) < start {
+                self.transaction.delete::<SettledChange>(id);
+                self.unlink_change(id, &change);
+            }
+        }
+    }
+
+    /// Returns the earliest date from which collections of any item are kept.
+    pub(super) fn get_change_retention_start(&self) -> Date {
+        let starts = (0..).zip(&self.catalog.items).map(|(index, _)| self.get_retention_start(index));
+        starts.min().unwrap_or_default()
+    }
+
+    pub fn get_change_date(&self, change: &MemberChange) -> Date {
+        self.settings.correct_recorded_date(change.date, change.epoch)
+    }
+
+    fn get_latest_date(&self, change: &MemberChange) -> Date {
+        self.get_change_date(change).max(change.date)
+    }
+
+    /// Iterates in order over the stored changes of the household with `first_card`, and whether each is provisional.
+    pub(super) fn iter_changes(&self, first_card: CardNumber) -> impl Iterator<Item = (ChangeId, MemberChange, bool)> {
+        let links = self.transaction.scan::<ChangeLink>((first_card, (0, 0))..=(first_card, (u16::MAX, u32::MAX)));
+        links.filter_map(|((_, (high, low)), _)| {
+            let id = ChangeId::from(high) << u32::BITS | ChangeId::from(low);
+            let provisional = self.transaction.get(id).map(|ProvisionalChange(change)| (id, change, true));
+            provisional.or_else(|| self.transaction.get(id).map(|SettledChange(change)| (id, change, false)))
+        })
+    }
+
+    pub fn iter_provisional_changes(&self, first_card: CardNumber) -> impl Iterator<Item = (ChangeId, MemberChange)> {
+        self.iter_changes(first_card).filter_map(|(id, change, is_provisional)| is_provisional.then_some((id, change)))
+    }
+
+    /// Returns the changes that connect households to the one with `first_card`: those from `start` on, and with
+    /// `includes_provisional` the older provisional ones.
+    pub(super) fn list_family_changes(
+        &self,
+        first_card: CardNumber,
+        start: Date,
+        includes_provisional: bool,
+    ) -> BTreeMap<ChangeId, MemberChange> {
+        let (mut changes, mut households, mut index) = (BTreeMap::new(), vec![first_card], 0);
+        while let Some(&household) = households.get(index) {
+            for (id, change, is_provisional) in self.iter_changes(household) {
+                if is_provisional && includes_provisional || self.get_latest_date(&change) >= start {
+                    changes.insert(id, change);
+                    households.extend(Vec::from_iter(change.iter_households().filter(|it| !households.contains(it))));
+                }
+            }
+            index += 1;
+        }
+        changes
+    }
+}
+
+/// A key has room for a card and 48 bits of a change's number.
+fn get_link_id(first_card: CardNumber, id: ChangeId) -> (CardNumber, (u16, u32)) {
+    (first_card, ((id >> u32::BITS) as u16, id as u32))
+}

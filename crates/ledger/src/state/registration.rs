@@ -1,0 +1,77 @@
+//! The records of supervisors' changes of the register. A household is named by its first card.
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::NodeIndex;
+
+use crate::{CardNumber, Date};
+
+/// Numbers the changes of all depots in order of execution.
+pub(crate) type ChangeId = u64;
+
+/// Persons have entered the household `target`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct MemberChange {
+    /// The depot whose quota this record counts against.
+    pub depot: NodeIndex,
+    /// The sequence number of its entry at that depot.
+    pub sequence: u64,
+    pub date: Date,
+    /// The number of date corrections before the change.
+    pub epoch: u32,
+    pub target: CardNumber,
+    pub size: u8,
+    /// Whether the change registered `target`.
+    pub is_new_card: bool,
+    /// Absent for persons who were in no household.
+    pub departure: Option<Departure>,
+}
+
+/// The household that the persons of a [`MemberChange`] have left.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Departure {
+    pub source: CardNumber,
+    /// The number of persons who stayed.
+    pub remaining_size: u8,
+    /// Of the source's usages with the change's date, those from this ordinal on follow the change.
+    pub next_ordinal: u8,
+    /// The change that this one undoes.
+    pub undone_id: Option<ChangeId>,
+}
+
+impl MemberChange {
+    pub fn get_source(&self) -> Option<CardNumber> {
+        self.departure.map(|departure| departure.source)
+    }
+
+    pub fn iter_households(&self) -> impl Iterator<Item = CardNumber> + use<> {
+        [self.target].into_iter().chain(self.get_source())
+    }
+}
+
+/// A change that officers have neither confirmed nor revoked.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ProvisionalChange(pub MemberChange);
+
+/// A confirmed, undone or undoing change with a departure. It is kept as long as the collections that precede it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct SettledChange(pub MemberChange);
+
+/// Identified by a household and one of its stored changes.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ChangeLink;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct NextChangeId(pub ChangeId);
+
+/// While the household has size 0, states that its members have all joined the household `target`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct MergedHousehold {
+    pub target: CardNumber,
+}
+
+/// The number of changes that a depot has made on `date`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DailyChangeCount {
+    pub date: Date,
+    pub count: u32,
+}

@@ -1,0 +1,195 @@
+//! The model's rules for registration at the depot.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use slotledger_ledger::{Card, ChangeReference, Collection, Date, Entry, HouseholdEntry};
+
+use super::model::{Model, require};
+
+/// Persons enter the household with the index `target`. A change's index is its id.
+#[derive(Clone)]
+pub struct Change {
+    entry_id: (u16, u64),
+    date: Date,
+    is_provisional: bool,
+    target: usize,
+    source: Option<usize>,
+    size: u8,
+    remaining_size: u8,
+    is_new_card: bool,
+    undone_index: Option<usize>,
+    /// The depots and sequence numbers of the source's issues so far.
+    earlier_issues: BTreeSet<(u16, u64)>,
+}
+
+impl Change {
+    fn rests_on(&self, earlier: &Self) -> bool {
+        self.source == Some(earlier.target) || earlier.is_new_card && self.target == earlier.target
+    }
+}
+
+impl Model {
+    pub fn change_household(&mut self, entry_id: (u16, u64), entry: HouseholdEntry, card: Card) -> Option<()> {
+        let (depot, policy) = (entry_id.0, self.registration);
+        let daily_count = self.change_dates.iter().filter(|&&other| other == (depot, self.date)).count();
+        require(policy.is_enabled && daily_count < policy.daily_count as usize)?;
+        self.change_dates.push((depot, self.date));
+        let (source, target, size) = match entry {
+            HouseholdEntry::Register { size, .. } => {
+                require(size <= policy.max_size)?;
+                (None, self.open_card(card, size, depot)?, size)
+            }
+            HouseholdEntry::Split { new_card, size, .. } => {
+                let (source, _) = self.find_active_household(card).filter(|&(_, old_size)| size < old_size)?;
+                (Some(source), self.open_card(new_card, size, depot)?, size)
+            }
+            HouseholdEntry::Merge { new_card, size, .. } => {
+                let (source, source_size) = self.find_active_household(card)?;
+                let ((target, old_size), size) = (self.find_active_household(new_card)?, size.unwrap_or(source_size));
+                let home_depot = self.households[target].home_depot.filter(|home| self.members.contains(home));
+                require(source != target && size <= source_size && home_depot.is_none_or(|home| home == depot))?;
+                self.households[target].size = Some(old_size.checked_add(size)?);
+                (Some(source), target, size)
+            }
+        };
+        let is_new_card = !matches!(entry, HouseholdEntry::Merge { .. });
+        let change = Change { is_new_card, ..self.create_change(entry_id, source, target, size) };
+        self.changes.push(change);
+        Some(())
+    }
+
+    fn find_active_household(&self, card: Card) -> Option<(usize, u8)> {
+        let index =
+            self.find_household(card).filter(|&index| self.households[index].cards.last().unwrap().0 == card)?;
+        Some((index, self.households[index].size.filter(|&size| size > 0)?))
+    }
+
+    fn open_card(&mut self, card: Card, size: u8, depot: u16) -> Option<usize> {
+        let index = self.ensure_household(card);
+        let household = &mut self.households[index];
+        require(household.size.is_none() && household.cards.last()?.0 == card)?;
+        (household.size, household.home_depot) = (Some(size), Some(depot));
+        Some(index)
+    }
+
+    /// Takes `size` persons from `source`.
+    fn create_change(&mut self, entry_id: (u16, u64), source: Option<usize>, target: usize, size: u8) -> Change {
+        let (mut remaining_size, mut earlier_issues) = (0, BTreeSet::new());
+        if let Some(household) = source.map(|index| &mut self.households[index]) {
+            let old_size = household.size.unwrap();
+            remaining_size = old_size.saturating_sub(size);
+            household.size = Some(remaining_size);
+            household.is_merged |= old_size > 0 && remaining_size == 0;
+            earlier_issues.extend(household.collections.iter().map(|(sequence, _, it)| (it.depot, *sequence)));
+        }
+        let (date, is_provisional, is_new_card, undone_index) = (self.date, true, false, None);
+        Change {
+            entry_id,
+            date,
+            is_provisional,
+            target,
+            source,
+            size,
+            remaining_size,
+            is_new_card,
+            undone_index,
+            earlier_issues,
+        }
+    }
+
+    /// Returns by household index what has been collected of `item` against its members' shares.
+    pub fn compute_used(&self, item: u16) -> Vec<u64> {
+        let share = self.catalog.items[usize::from(item)].household_limit.unwrap_or(0);
+        let mut used = Vec::from_iter(self.households.iter().map(|household| self.get_usage(household, item).0));
+        let mut carried = BTreeMap::new();
+        for (index, change) in self.changes.iter().enumerate() {
+            let Some(source) = change.source else { continue };
+            let is_later = |sequence: u64, Collection { depot, date }| {
+                let is_late = matches!(self.entries.get(&(depot, sequence)), Some((Entry::LateIssue { .. }, _)));
+                !(change.earlier_issues.contains(&(depot, sequence)) || is_late && date <= change.date)
+            };
+            let mut later = self.households[source].clone();
+            later.collections.retain(|&(sequence, _, collection)| is_later(sequence, collection));
+            let shared = used[source] - self.get_usage(&later, item).0;
+            let [size, remaining_size] = [change.size, change.remaining_size].map(u64::from);
+            let quantity = match change.undone_index {
+                None => (shared * size).div_ceil(size + remaining_size),
+                Some(index) => shared.min(carried[&index]).max(shared.saturating_sub(share * remaining_size)),
+            };
+            used[source] -= quantity;
+            used[change.target] += quantity;
+            carried.insert(index, quantity);
+        }
+        used
+    }
+
+    pub fn has_provisional_persons(&self, index: usize) -> bool {
+        self.changes.iter().any(|change| change.is_provisional && change.target == index)
+    }
+
+    fn find_provisional_changes(&self, is_selected: impl Fn(usize, &Change) -> bool) -> BTreeSet<usize> {
+        let changes = self.changes.iter().enumerate();
+        changes.filter(|&(index, it)| it.is_provisional && is_selected(index, it)).map(|(index, _)| index).collect()
+    }
+
+    pub fn find_depot_changes(&self, depots: &[u16], since: Date) -> BTreeSet<usize> {
+        self.find_provisional_changes(|_, change| depots.contains(&change.entry_id.0) && change.date >= since)
+    }
+
+    pub fn review_changes(&mut self, references: &[ChangeReference], is_confirmed: bool) -> Option<()> {
+        let indexes = self.find_provisional_changes(|index, _| references.iter().any(|it| it.id == index as u64));
+        require(!indexes.is_empty())?;
+        if !is_confirmed {
+            self.undo_changes(&indexes, true);
+            return Some(());
+        }
+        for index in indexes {
+            let change = &self.changes[index];
+            require(
+                self.find_provisional_changes(|other, earlier| other < index && change.rests_on(earlier)).is_empty(),
+            )?;
+            self.changes[index].is_provisional = false;
+        }
+        Some(())
+    }
+
+    pub fn reverse_change(&mut self, entry_id: (u16, u64)) -> Option<()> {
+        let index = self.find_provisional_changes(|_, change| change.entry_id == entry_id).pop_first()?;
+        let change = &self.changes[index];
+        require(self.find_provisional_changes(|other, later| other > index && later.rests_on(change)).is_empty())?;
+        let mut items = (0..).zip(&self.catalog.items).filter(|(_, item)| item.household_limit.is_some());
+        require(change.source.is_some() || items.all(|(item, _)| self.compute_used(item)[change.target] == 0))?;
+        require(self.households[change.target].size != Some(0))?;
+        self.undo_changes(&[index].into(), false);
+        Some(())
+    }
+
+    pub fn undo_changes(&mut self, indexes: &BTreeSet<usize>, suspends_cards: bool) {
+        let mut closure = Vec::new();
+        for index in self.find_provisional_changes(|_, _| true) {
+            if indexes.contains(&index) || closure.iter().any(|&it| self.changes[index].rests_on(&self.changes[it])) {
+                closure.push(index);
+            }
+        }
+        for index in closure.into_iter().rev() {
+            self.changes[index].is_provisional = false;
+            let Change { entry_id, source, target, size, is_new_card, .. } = self.changes[index];
+            let present_size = self.households[target].size.unwrap();
+            let size = if present_size > 0 && (is_new_card || present_size < size) { present_size } else { size };
+            if let Some(source) = source {
+                let inverse = self.create_change(entry_id, Some(target), source, size);
+                self.changes.push(Change { is_provisional: false, undone_index: Some(index), ..inverse });
+                let household = &mut self.households[source];
+                if household.size > Some(0) || std::mem::take(&mut household.is_merged) {
+                    household.size = household.size.map(|old_size| old_size.saturating_add(size));
+                }
+            }
+            if is_new_card {
+                let household = &mut self.households[target];
+                let is_suspended = present_size == 0 || suspends_cards && indexes.contains(&index);
+                (household.size, household.is_merged) = (is_suspended.then_some(0), false);
+                household.home_depot = household.home_depot.filter(|_| is_suspended);
+            }
+        }
+    }
+}
