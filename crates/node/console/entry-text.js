@@ -92,6 +92,12 @@ export function describeSubject(catalog, request) {
       return targetSequence === undefined ? `Flag on card ${household}` : `Flag on entry ${targetSequence}`;
     case "replace_card":
       return `Card ${household} replaced by ${request.new_card}`;
+    case "register":
+      return `Card ${household} registered for ${request.size}`;
+    case "split_household":
+      return `${request.size} of card ${household} split off to ${request.new_card}`;
+    case "merge_household":
+      return `${request.size ?? "All"} of card ${household} moved to ${request.new_card}`;
     case "admin":
       return "Officers' operation";
     default:

@@ -54,6 +54,7 @@
  * @property {number | string} [after_sequence]
  * @property {number} [target_sequence]
  * @property {Card} [new_card]
+ * @property {number} [size]
  * @property {string} [issued_on]
  * @property {string} [reference]
  * @property {string} [supplier]
@@ -194,10 +195,12 @@
 /**
  * @typedef {object} Household
  * @property {number} height
- * @property {"registered" | "unregistered" | "unknown" | "suspended" | "replaced"} status
+ * @property {"registered" | "unregistered" | "unknown" | "suspended" | "replaced" | "merged"} status
  * @property {number} size 0 if the card may not collect.
  * @property {number | null} home_depot
  * @property {Card | null} replaced_by
+ * @property {Card | null} merged_into
+ * @property {boolean} is_provisional
  * @property {Allowance[]} allowances
  */
 

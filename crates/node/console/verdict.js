@@ -27,6 +27,7 @@ function createVerdict(signal, heading, detail) {
 const BLOCKED_CARD_TEXTS = {
   replaced: "This card has been replaced",
   suspended: "This card is suspended",
+  merged: "This household has joined another",
   unknown: "This card is no longer in the register",
 };
 

@@ -2,6 +2,7 @@
 
 import { getBasketKey, getBasketLines, loadBasket, openBasketDialog } from "../basket.js";
 import { openFlagDialog } from "../dialogs/corrections.js";
+import { openRegisterDialog } from "../dialogs/household.js";
 import { openPaperIssueDialog } from "../dialogs/tally-row.js";
 import { createAlert, createButton, createElement, createHint, createPanel, updateText } from "../dom.js";
 import { createIssueRequest, isIssue, normalizeCard } from "../entry.js";
@@ -16,6 +17,8 @@ import { getVerdict, listMissingLines } from "../verdict.js";
 /** @import { Action } from "../queue-view.js" */
 /** @import { Card, Context, NewQueueEntry, QueueEntry } from "../types.js" */
 
+/** A printed card is refused before it has an entry, and so without a code. */
+const UNREGISTERED_CARD_REASON = /is not in the household register/;
 const SIGNAL_LABELS = { go: "to hand over", stop: "refused", check: "to check", wait: "waiting" };
 
 /**
@@ -118,7 +121,8 @@ export function createCounterPage(context) {
   function selectEntries() {
     // A flag's own card is of interest only until it is recorded.
     const entries = queue.entries.filter(
-      ({ request, state }) => isIssue(request) || (request.kind === "flag" && state !== "applied"),
+      ({ request, state }) =>
+        isIssue(request) || request.kind === "register" || (request.kind === "flag" && state !== "applied"),
     );
     return sortForDisplay(context, entries, selection && getLastKey() <= selection.lastKey ? selection.id : null);
   }
@@ -134,6 +138,8 @@ export function createCounterPage(context) {
   function listActions(entry) {
     const { id: replacedId, request, state, scanSuffix } = entry;
     const card = request.household;
+    if (card !== undefined && request.kind === "register" && state === "applied")
+      return [["Issue the basket", () => issueBasket(card, { replacedId, isScan: true })]];
     if (card === undefined || !isIssue(request)) return [];
     if (scanSuffix) {
       return [normalizeCard(scanSuffix), card].map((choice) => [
@@ -170,6 +176,11 @@ export function createCounterPage(context) {
     }
     if (context.catalog.late_issues && entry.wasDelayed && !entry.isGivenOnPaper && !entry.isAdopted) {
       actions.push(["Given on paper", () => queue.updateEntry(replacedId, () => ({ isGivenOnPaper: true }))]);
+    }
+    if (UNREGISTERED_CARD_REASON.test(entry.reason ?? "") && context.hasRole("supervisor")) {
+      // The refusal of goods that were given on paper stays until they are booked.
+      const clearRefusal = () => entry.isGivenOnPaper || queue.removeEntry(replacedId);
+      actions.push(["Register this card", () => openRegisterDialog(context, card, clearRefusal)]);
     }
     if (entry.isGivenOnPaper && ["rejected", "refused"].includes(state) && context.hasRole("supervisor")) {
       actions.push(["Book it", () => openPaperIssueDialog(context, entry)]);

@@ -36,6 +36,9 @@ const KINDS = [
   "reverse",
   "flag",
   "replace_card",
+  "register",
+  "split_household",
+  "merge_household",
 ];
 const IRREVERSIBLE_KINDS = ["reverse", "admin"];
 const STATE_BADGES = /** @type {const} */ ({

@@ -1,12 +1,14 @@
-/** @file A household's allowances in the current period. */
+/** @file A household's allowances in the current period, and its changes. */
 
 import { getHouseholdPath } from "../api.js";
 import { createQuantityColumn } from "../columns.js";
 import { openFlagCardDialog, openReplaceCardDialog } from "../dialogs/corrections.js";
+import { openMergeDialog, openRegisterDialog, openSplitDialog } from "../dialogs/household.js";
 import { createButton, createElement, createNote, createTable, updateText } from "../dom.js";
 import { normalizeCard } from "../entry.js";
 import { formatDate, getDepotName, getItemName } from "../format.js";
 import { createLedgerPage } from "../ledger-page.js";
+import { createProvisionalPanel } from "../provisional-changes.js";
 import { createScanForm } from "../scanner.js";
 
 /** @import { Column } from "../dom.js" */
@@ -17,10 +19,17 @@ import { createScanForm } from "../scanner.js";
  * @param {Household} household
  * @returns {string}
  */
-function describeHousehold(catalog, { status, size, home_depot: homeDepot, replaced_by: newCard }) {
+function describeHousehold(catalog, household) {
+  const { status, size, home_depot: homeDepot, is_provisional: isProvisional } = household;
   switch (status) {
     case "registered":
-      return `Household of ${size}${homeDepot === null ? "" : `, registered at ${getDepotName(catalog, homeDepot)}`}`;
+      return [
+        `Household of ${size}`,
+        homeDepot !== null && `registered at ${getDepotName(catalog, homeDepot)}`,
+        isProvisional && "provisional",
+      ]
+        .filter(Boolean)
+        .join(", ");
     case "unregistered":
       return "Not in the register; counts as a household of 1";
     case "unknown":
@@ -28,7 +37,9 @@ function describeHousehold(catalog, { status, size, home_depot: homeDepot, repla
     case "suspended":
       return "May not collect: suspended";
     case "replaced":
-      return `May not collect: replaced by card ${newCard}`;
+      return `May not collect: replaced by card ${household.replaced_by}`;
+    case "merged":
+      return `May not collect: has joined card ${household.merged_into}`;
   }
 }
 
@@ -40,6 +51,7 @@ export function createHouseholdsPage(context) {
   const { catalog, hasRole } = context;
   /** @type {Card} */
   let card = "";
+  let size = 0;
 
   /** @type {Column<Allowance>[]} */
   const columns = [
@@ -58,13 +70,17 @@ export function createHouseholdsPage(context) {
   const title = createElement("h2");
   const statusText = createElement("p");
   const replaceButton = createButton("Replace card", () => openReplaceCardDialog(context, card));
+  const registerButton = createButton("Register this card", () => openRegisterDialog(context, card));
+  const splitButton = createButton("Split", () => openSplitDialog(context, card, size));
+  const mergeButton = createButton("Move to another card", () => openMergeDialog(context, card, size));
+  const provisionalPanel = createProvisionalPanel(context);
   const flagButton = hasRole("clerk") && createButton("Flag for a supervisor", () => openFlagCardDialog(context, card));
   const result = createElement(
     "section",
     { className: "panel three-columns", ariaLabel: "Household", hidden: true },
     createElement("div", { className: "toolbar" }, title, statusText),
     table.element,
-    createElement("div", { className: "buttons" }, flagButton, replaceButton),
+    createElement("div", { className: "buttons" }, flagButton, replaceButton, registerButton, splitButton, mergeButton),
   );
 
   const scanForm = createScanForm("Look up", (text, suffix) => {
@@ -74,8 +90,9 @@ export function createHouseholdsPage(context) {
   });
   const page = createLedgerPage(
     context,
-    [createElement("section", { className: "panel" }, scanForm), result],
+    [createElement("section", { className: "panel" }, scanForm), result, provisionalPanel.element],
     async (read) => {
+      await provisionalPanel.load(read);
       const requestedCard = card;
       if (card === "") return;
       /** @type {Household} */
@@ -84,7 +101,10 @@ export function createHouseholdsPage(context) {
       updateText(title, `Card ${card}`);
       updateText(statusText, describeHousehold(catalog, household));
       statusText.className = household.size > 0 ? "hint" : "alert";
-      replaceButton.hidden = household.status !== "registered" || !hasRole("supervisor");
+      size = household.size;
+      replaceButton.hidden = mergeButton.hidden = household.status !== "registered" || !hasRole("supervisor");
+      splitButton.hidden = replaceButton.hidden || size < 2;
+      registerButton.hidden = !["unknown", "unregistered"].includes(household.status) || !hasRole("supervisor");
       table.update(household.allowances);
       result.hidden = false;
     },
