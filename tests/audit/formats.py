@@ -18,6 +18,7 @@ COMMITTEE_CHANGES_PATH = "/v1/committee/changes"
 CONTENT_FIELDS = (
     *("kind", "item", "quantity", "lines", "lot", "expires_on", "household", "recipient", "new_card", "issued_on"),
     *("counterparty", "waybill", "reference", "loss_reason", "target_sequence", "occurred_on", "supplier"),
+    "size",
 )
 
 

@@ -100,8 +100,11 @@ def is_read_correct(exchange: Exchange, model: ModelLedger) -> bool:
     if card in model.replaced_cards:
         return (exchange.reply["status"], exchange.reply["allowances"]) == ("replaced", [])
     household = model.get_household(card)
-    expected_usage = {item: model.usage[household, item] for item, limit in model.limits.items() if limit is not None}
-    return {row["item"]: row["used"] for row in exchange.reply["allowances"]} == expected_usage
+    size, limits = model.register.get_size(household), model.register.limits
+    if size == 0:
+        return (exchange.reply["status"], exchange.reply["allowances"]) == ("merged", [])
+    expected = {item: (model.register.compute_used(household, item), limit * size) for item, limit in limits.items()}
+    return {row["item"]: (row["used"], row["limit"]) for row in exchange.reply["allowances"]} == expected
 
 
 def check_ledger_rules(history: History) -> Observations:

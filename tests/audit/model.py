@@ -12,6 +12,7 @@ from typing import TypeVar
 from .approvals import PendingProposals
 from .formats import Json
 from .history import SYSTEM_KINDS
+from .registration import ModelRegister
 from .workload import EXPIRED_DATE, LOT_GOODS, REGISTERED_CARDS, is_reversal_counted
 
 Key = TypeVar("Key")
@@ -27,10 +28,10 @@ class Waybill:
 
 @dataclass
 class Effect:
-    """What an entry adds to its depot's stock by item, and to the usage by household and item."""
+    """What an entry adds to its depot's stock by item, and the household that it has issued to."""
 
     stock: Counter[str] = field(default_factory=Counter)
-    usage: Counter[tuple[int, str]] = field(default_factory=Counter)
+    household: int | None = None
 
 
 def get_goods(entry: Json) -> Counter[str]:
@@ -50,7 +51,7 @@ class ModelLedger:
         self.stock = {
             (depot, item["code"]): item.get("opening_stock", 0) for depot in depots for item in genesis["items"]
         }
-        self.usage: Counter[tuple[int, str]] = Counter()
+        self.register = ModelRegister(self.limits)
         self.next_sequences: Counter[int] = Counter()
         # The workload has only one lot, so this is indexed by depot.
         self.expiry_dates: dict[int, str] = {}
@@ -78,7 +79,10 @@ class ModelLedger:
             return "rejected"
         for item, change in effect.stock.items():
             self.stock[depot, item] += change
-        self.usage.update(effect.usage)
+        if effect.household is not None:
+            self.register.issues[effect.household][position] = get_goods(entry)
+        if entry["kind"] == "late_issue":
+            self.register.late_issues.add(position)
         self.reversible_effects[position] = effect
         return "applied"
 
@@ -112,6 +116,8 @@ class ModelLedger:
                 return self.execute_reverse(entry)
             case "replace_card":
                 return self.execute_replace_card(entry)
+            case "register" | "split_household" | "merge_household":
+                return Effect() if self.register.execute_change(entry, position) else None
         raise ValueError(f"the model has no rule for {entry}")
 
     def has_stock_for(self, depot: int, effect: Effect) -> bool:
@@ -121,10 +127,14 @@ class ModelLedger:
         goods = get_goods(entry)
         effect = Effect(negate_counts(goods))
         if "household" in entry:
-            household = self.get_household(entry["household"])
-            effect.usage.update({(household, item): goods[item] for item in goods if self.limits[item] is not None})
-            is_over_limit = any(self.usage[key] + used > self.limits[key[1]] for key, used in effect.usage.items())
-            if entry["kind"] != "late_issue" and (is_over_limit or entry["household"] in self.replaced_cards):
+            effect.household = household = self.get_household(entry["household"])
+            size, limits = self.register.get_size(household), self.register.limits
+            is_over_limit = any(
+                self.register.compute_used(household, item) + goods[item] > limits[item] * size
+                for item in goods.keys() & limits.keys()
+            )
+            is_blocked = size == 0 or entry["household"] in self.replaced_cards
+            if entry["kind"] != "late_issue" and (is_over_limit or is_blocked):
                 return None
         is_expired = entry.get("item") == LOT_GOODS["item"] and self.get_expiry_date(entry) == EXPIRED_DATE
         if is_expired or not self.has_stock_for(entry["depot"], effect):
@@ -184,7 +194,9 @@ class ModelLedger:
         target = (entry["depot"], entry["target_sequence"])
         if (original := self.reversible_effects.get(target)) is None:
             return None
-        effect = Effect(negate_counts(original.stock), negate_counts(original.usage))
+        if target in self.register.provisional_changes and not self.register.reverse_change(target):
+            return None
+        effect = Effect(negate_counts(original.stock))
         is_waybill_used = target in self.waybills and self.waybills[target].remainder != effect.stock
         is_covered = any(self.count_sequences.get((target[0], item), 0) > target[1] for item in effect.stock)
         if is_covered and is_reversal_counted(entry):
@@ -193,6 +205,8 @@ class ModelLedger:
             return None
         self.waybills.pop(target, None)
         del self.reversible_effects[target]
+        if original.household is not None:
+            del self.register.issues[original.household][target]
         return effect
 
     def execute_replace_card(self, entry: Json) -> Effect | None:
@@ -200,7 +214,7 @@ class ModelLedger:
         if card not in self.households or card in self.replaced_cards or new_card in self.households:
             return None
         household = self.households[card]
-        is_new_card_used = any(self.usage[new_card, item] for item in self.limits)
+        is_new_card_used = any(self.register.compute_used(new_card, item) for item in self.register.limits)
         if is_new_card_used or list(self.households.values()).count(household) > MAX_CARD_REPLACEMENTS:
             return None
         self.households[new_card] = household

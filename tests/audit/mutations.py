@@ -105,6 +105,13 @@ def apply_rejected_issue(history: History) -> None:
 
 
 @register_mutation(ledger_checks.check_ledger_rules)
+def reject_applied_registration(history: History) -> None:
+    entries = (entry for block in history.blocks.values() for entry in block["entries"])
+    registration = next(entry for entry in entries if (entry["kind"], entry["outcome"]) == ("register", "applied"))
+    registration["outcome"] = "rejected"
+
+
+@register_mutation(ledger_checks.check_ledger_rules)
 def alter_balance(history: History) -> None:
     find_last_read(history).reply["balances"][0]["stock"] += 1
 

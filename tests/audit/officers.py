@@ -1,4 +1,4 @@
-"""Runs the operations of docs/administration.md that the workload's late issues and card replacements need,
+"""Runs the operations of docs/administration.md that the workload's late issues and household changes need,
 and publishes, approves and withdraws others under load.
 """
 
@@ -10,7 +10,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from .formats import Endpoint
-from .workload import REGISTERED_CARDS
+from .workload import MAX_REGISTERED_SIZE, REGISTERED_CARDS
 
 RETRY_DELAY_S = 2
 TIMEOUT_OPTION = "--timeout-s=10"
@@ -19,11 +19,12 @@ PROPOSAL_COMMANDS = [
     "admin propose set-register-required false --output proposal.json",
     "import register.csv --proposal proposal.json",
 ]
+REGISTRATION_COMMAND = f"admin propose set-registration true --daily-count 100000 --max-size {MAX_REGISTERED_SIZE}"
 
 
-async def run_operations(program: Path, officer_key: Path, node: Endpoint) -> None:
+async def run_operations(program: Path, officer_key: Path, node: Endpoint, proposal_commands: list[str]) -> None:
     """Propose, sign and submit each operation at `node`. A command that fails, as in a stall, is repeated."""
-    for proposal_command in PROPOSAL_COMMANDS:
+    for proposal_command in proposal_commands:
         with TemporaryDirectory() as directory:
             rows = "".join(f"{card},1\n" for card in REGISTERED_CARDS)
             Path(directory, "register.csv").write_text(f"card,size\n{rows}")

@@ -14,8 +14,8 @@ import aiohttp
 
 from .clients import Client, DepotClient, Transport
 from .formats import COMMITTEE_CHANGES_PATH, ENTRIES_PATH, PROPOSALS_PATH, Endpoint, Json, read_endpoints
-from .officers import run_operations, run_program, run_publication
-from .workload import SHARED_CARDS, Workload, generate_arrivals
+from .officers import PROPOSAL_COMMANDS, REGISTRATION_COMMAND, run_operations, run_program, run_publication
+from .workload import PROVISIONAL_CARDS, SHARED_CARDS, Workload, generate_arrivals
 
 READER_COUNT = 8
 READ_INTERVAL_S = 0.2
@@ -94,7 +94,10 @@ class Recorder:
     async def enable_all_kinds(self, program: Path, officer_key: Path) -> None:
         """Wait until the ledger has the later entry kinds, and run the operations that those need."""
         await self.wait_for_rule_version(2)
-        await run_operations(program, officer_key, self.nodes[0])
+        await run_operations(program, officer_key, self.nodes[0], PROPOSAL_COMMANDS)
+        if await self.has_rule_version(4):
+            await run_operations(program, officer_key, self.nodes[0], [REGISTRATION_COMMAND])
+            self.workload.has_registration = True
         status = await Client("officers", self.transport).call_until_answered(self.nodes[0], "/v1/status", {})
         self.workload.ledger_date = status.reply["date"]
 
@@ -151,7 +154,7 @@ class Recorder:
             if self.generator.random() < 0.5:
                 path, query["depot"] = "/v1/balances", self.generator.randrange(len(self.nodes))
             else:
-                path = f"/v1/households/{self.generator.choice(SHARED_CARDS)}"
+                path = f"/v1/households/{self.generator.choice([*SHARED_CARDS, *PROVISIONAL_CARDS])}"
             await client.call_node(self.generator.choice(self.nodes), path, query)
             await asyncio.sleep(READ_INTERVAL_S)
 

@@ -11,6 +11,9 @@ SHARED_CARDS = range(140)
 # The officers register these shared cards, which `replace_card` requires.
 REGISTERED_CARDS = range(40, 140)
 SHARED_CARD_PROBABILITY = 0.1
+# Supervisors register these, and split and merge their households.
+PROVISIONAL_CARDS = range(200, 260)
+MAX_REGISTERED_SIZE = 6
 TWIN_PROBABILITY = 0.01
 MAX_VISIT_ENTRIES = 5
 RESHUFFLE_INTERVAL_S = 150
@@ -26,6 +29,10 @@ KIND_WEIGHTS = BASIC_WEIGHTS | {
     "flag": 1,
     "correct_expiry": 2,
     "replace_card": 1,
+    "register": 2,
+    "split_household": 3,
+    "merge_household": 3,
+    "provisional_basket": 5,
 }
 ITEM_WEIGHTS = {"rice": 6, "diesel": 3, "paracetamol": 1}
 # Only this item is counted. Its late documents and reversals start with rule version 4.
@@ -36,6 +43,7 @@ EXPIRED_DATE = "2020-01-31"
 LATE_DOCUMENT_DATE = "2021-06-30"
 EXPIRY_DATES = ("2098-01-31", "2099-07-31", EXPIRED_DATE)
 REVERSED_KINDS = ("issue", "basket", "late_issue", "receive", "transfer", "write_off")
+CHANGE_KINDS = ("register", "split_household", "merge_household")
 TARGET_COUNT = 20
 
 
@@ -73,6 +81,9 @@ class Workload:
         # Set once rule version 2 and the officers' operations are in force. Until then only `BASIC_WEIGHTS` apply.
         self.ledger_date: str | None = None
         self.has_rule_version_4 = False
+        self.has_registration = False
+        # The depot that each of `PROVISIONAL_CARDS` was first given to persons at, if any.
+        self.home_depots: dict[int, int] = {}
         self.counting_depots: set[int] = set()
         self.cards = list(SHARED_CARDS)
         self.targets: dict[int, deque[int]] = defaultdict(lambda: deque(maxlen=TARGET_COUNT))
@@ -86,6 +97,9 @@ class Workload:
             self.counted_targets[depot].append(sequence)
         if entry["kind"] in REVERSED_KINDS and entry.get("item") not in (COUNTED_ITEM, LOT_GOODS["item"]):
             self.targets[depot].append(sequence)
+        if entry["kind"] in CHANGE_KINDS:
+            self.targets[depot].append(sequence)
+            self.home_depots.setdefault(int(entry.get("new_card") or entry["household"]), depot)
         if entry["kind"] == "transfer":
             for party in (depot, entry["counterparty"]):
                 self.waybills[party].append((depot, sequence, entry))
@@ -152,6 +166,8 @@ class Workload:
                 card = generator.choice(self.cards[REGISTERED_CARDS.start :])
                 self.cards.append(10**9 + len(self.cards))
                 return {"household": card, "new_card": self.cards[-1]}
+            case "register" | "split_household" | "merge_household" | "provisional_basket":
+                return self.create_registration_fields(depot, kind) if self.has_registration else None
             case "flag":
                 return {"household": self.choose_card()}
             case "supply" | "late_document":
@@ -161,6 +177,20 @@ class Workload:
             return None
         reversal: Json = {"kind": "reverse", "target_sequence": generator.choice(targets)}
         return reversal | ({"is_counted": is_reversal_counted(reversal)} if kind == "reverse_counted" else {})
+
+    def create_registration_fields(self, depot: int, kind: str) -> Json:
+        generator = self.generator
+        if kind == "register" or not self.home_depots:
+            size = generator.randint(2, MAX_REGISTERED_SIZE + 1)
+            return {"kind": "register", "household": generator.choice(PROVISIONAL_CARDS), "size": size}
+        fields: Json = {"household": generator.choice(list(self.home_depots))}
+        if kind == "split_household":
+            return fields | {"new_card": generator.choice(PROVISIONAL_CARDS), "size": generator.randint(1, 2)}
+        if kind == "merge_household":
+            cards = [card for card, home in self.home_depots.items() if home == depot] or list(self.home_depots)
+            return fields | {"new_card": generator.choice(cards)} | generator.choice([{}, {"size": 1}])
+        basket = fields | {"kind": "basket", "lines": self.choose_lines(25)}
+        return basket | ({"kind": "late_issue", "issued_on": self.ledger_date} if generator.random() < 0.2 else {})
 
     def create_waybill_fields(self, depot: int, kind: str) -> Json | None:
         """Return the fields of a `confirm` or `return` of one of `depot`'s last waybills, which may be closed."""

@@ -1,0 +1,110 @@
+"""The rules for registration at the depot in docs/ledger.md.
+
+It relies on the workload's restrictions: officers review no change, the daily count suffices, these households' cards
+are never replaced, and a late issue is dated no later than any change.
+"""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from .formats import Json
+from .workload import MAX_REGISTERED_SIZE
+
+Position = tuple[int, int]
+
+MAX_FAMILY_CHANGES = 32
+
+
+@dataclass(eq=False)
+class Change:
+    source: int | None
+    target: int
+    size: int
+    is_new_card: bool
+    remaining_size: int = 0
+    earlier_issues: frozenset[Position] = frozenset()
+    undone_change: "Change | None" = None
+
+
+class ModelRegister:
+    """The households that supervisors have registered, and the collections of all households."""
+
+    def __init__(self, limits: dict[str, int | None]) -> None:
+        self.limits = {item: limit for item, limit in limits.items() if limit is not None}
+        self.sizes: dict[int, int] = {}
+        self.home_depots: dict[int, int] = {}
+        self.changes: list[Change] = []
+        self.provisional_changes: dict[Position, Change] = {}
+        # By household, the goods of each standing issue.
+        self.issues: dict[int, dict[Position, Counter[str]]] = defaultdict(dict)
+        self.late_issues: set[Position] = set()
+
+    def get_size(self, card: int) -> int:
+        return self.sizes.get(card, 1)
+
+    def compute_used(self, card: int, item: str) -> int:
+        """Return what has been collected against the shares of the present members of `card`."""
+        balances: Counter[int] = Counter()
+        carried: dict[Change, int] = {}
+        for change in self.list_family_changes({card}):
+            if change.source is None:
+                continue
+            issues, earlier_issues = self.issues[change.source], change.earlier_issues | self.late_issues
+            shared = balances[change.source] + sum(issues[key][item] for key in earlier_issues & issues.keys())
+            if change.undone_change is None:
+                carried[change] = -(-shared * change.size // (change.size + change.remaining_size))
+            else:
+                excess = shared - self.limits[item] * change.remaining_size
+                carried[change] = max(min(carried[change.undone_change], shared), excess)
+            balances[change.source] -= carried[change]
+            balances[change.target] += carried[change]
+        return balances[card] + sum(goods[item] for goods in self.issues[card].values())
+
+    def list_family_changes(self, cards: set[int | None]) -> list[Change]:
+        changes = [change for change in self.changes if {change.source, change.target} & (cards - {None})]
+        related_cards = cards.union(*({change.source, change.target} for change in changes))
+        return changes if related_cards == cards else self.list_family_changes(related_cards)
+
+    def execute_change(self, entry: Json, position: Position) -> bool:
+        """Return whether the `register`, `split_household` or `merge_household` applies."""
+        source = None if entry["kind"] == "register" else entry["household"]
+        target, is_new_card = int(entry.get("new_card") or entry["household"]), entry["kind"] != "merge_household"
+        source_size = 0 if source is None else self.sizes.get(source, 0)
+        size = entry.get("size", source_size)
+        if is_new_card:
+            max_size = MAX_REGISTERED_SIZE if source is None else source_size - 1
+            is_valid = target not in self.sizes and size <= max_size
+        else:
+            is_open = self.sizes.get(target, 0) > 0 and self.home_depots[target] == entry["depot"]
+            is_valid = is_open and source != target and 0 < size <= source_size
+        if not is_valid or len(self.list_family_changes({source, target})) >= MAX_FAMILY_CHANGES:
+            return False
+        if is_new_card:
+            self.home_depots[target] = entry["depot"]
+        self.provisional_changes[position] = self.move_persons(Change(source, target, size, is_new_card))
+        return True
+
+    def move_persons(self, change: Change) -> Change:
+        self.sizes[change.target] = self.sizes.get(change.target, 0) + change.size
+        if change.source is not None:
+            self.sizes[change.source] -= change.size
+            change.remaining_size = self.sizes[change.source]
+            change.earlier_issues = frozenset(self.issues[change.source])
+        self.changes.append(change)
+        return change
+
+    def reverse_change(self, position: Position) -> bool:
+        change, changes = self.provisional_changes[position], list(self.provisional_changes.values())
+        for later in changes[changes.index(change) + 1 :]:
+            if later.source == change.target or (change.is_new_card and later.target == change.target):
+                return False
+        if change.source is not None:
+            self.move_persons(Change(change.target, change.source, change.size, False, undone_change=change))
+        elif any(self.compute_used(change.target, item) for item in self.limits):
+            return False
+        else:
+            self.changes.remove(change)
+        if change.is_new_card:
+            del self.sizes[change.target]
+        del self.provisional_changes[position]
+        return True
