@@ -81,8 +81,9 @@ describeOnDevices("registration", 2, ({ node, openAs, openCounter }) => {
 
     await cluster.commitOperation("revoke-households", `${card}`);
     await locateRow(page, REVIEW_TITLE, `Card ${card} registered for 6`).waitFor({ state: "hidden" });
-    await assertVerdict(page, `Card ${card} registered for 6`, "Reversed");
     await scanCard(page, card);
     await waitForText(household, /May not collect: suspended/);
+    await openPage(page, "Entries");
+    await waitForText(locateRow(page, "Entries", `Card ${card} registered for 6`), /Reversed by the officers/);
   });
 });

@@ -40,6 +40,8 @@ fn provisional_households_are_fed_listed_reviewed_and_reported() {
     let import = cluster.run_command_line(0, "import register.csv --proposal register.json");
     expect_failure(import, "SV-1 keeps the size that a provisional change gave it");
 
+    cluster.apply_operation("birth", "set-household SV-2 5");
+    cluster.apply_operation("death", "set-household SV-2 4");
     let propose_change = |change: &str| cluster.run_command_line(0, &format!("admin propose {change} --output x.json"));
     expect_failure(propose_change("confirm-households SV-2"), "rests on a provisional change of card SV-1");
     expect_failure(propose_change("confirm-households SV-3"), "card SV-3 has no provisional persons");
@@ -92,11 +94,11 @@ fn provisional_households_are_fed_listed_reviewed_and_reported() {
     let expected_rows = json!([
         ["registration", "SV-1", "size 6", false, null],
         ["household_split", "SV-1", "4 of its persons moved to card SV-2", false, null],
-        ["registration", 77, "size 8", false, 2],
+        ["registration", 77, "size 8", false, 4],
         ["registration", 79, "size 1", true, null],
         ["reversal", 79, "the target is of kind register", false, null],
-        ["registration", 78, "size 2", false, 2],
-        ["household_merge", 78, "all of its persons moved to card 77", false, 2],
+        ["registration", 78, "size 2", false, 4],
+        ["household_merge", 78, "all of its persons moved to card 77", false, 4],
     ]);
     assert_eq!(Value::from_iter(rows.map(select_columns)), expected_rows);
     let report = build_report("distribution");

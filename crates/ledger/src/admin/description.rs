@@ -171,6 +171,7 @@ impl Describer<'_> {
                 daily_replacement_count
                     .map(|count| format!("each depot may replace {} a day", count_nouns(count, "card"))),
             ]),
+            Update::ResizeHousehold { .. } => self.describe_update(&update.to_unconditional()),
             Update::SetRegistration { is_enabled, daily_count, max_size } => join_clauses([
                 is_enabled.map(|it| {
                     format!("supervisors may {}register, split and merge households", if it { "" } else { "not " })

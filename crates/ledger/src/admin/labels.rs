@@ -76,7 +76,9 @@ impl Operation {
     fn list_depots(&self) -> Vec<NodeIndex> {
         match self {
             Self::RegisterHouseholds(lines) if lines.len() == 1 => Vec::from_iter(lines[0].home_depot),
-            Self::Update(Update::RegisterHouseholds { home_depot, .. }) => Vec::from_iter(*home_depot),
+            Self::Update(
+                Update::RegisterHouseholds { home_depot, .. } | Update::ResizeHousehold { home_depot, .. },
+            ) => Vec::from_iter(*home_depot),
             Self::SetWeight { depot, .. }
             | Self::ReplaceKey { depot, .. }
             | Self::RemoveDepot { depot, .. }

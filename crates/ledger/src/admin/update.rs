@@ -1,6 +1,6 @@
 //! Operations whose omitted fields keep the values that they have when the operation applies.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU8};
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
@@ -73,6 +73,16 @@ pub enum Update {
         daily_count: Option<u32>,
         max_size: Option<u8>,
     },
+    /// A [`Self::RegisterHouseholds`] of an existing household, which is rejected if persons have since left or joined it.
+    #[strum(serialize = "register_households")]
+    ResizeHousehold {
+        card: Card,
+        size: NonZeroU8,
+        home_depot: Option<NodeIndex>,
+        ends_suspension: bool,
+        /// [`crate::AdminView::change_count`] at the proposal.
+        change_count: u64,
+    },
 }
 
 /// The fields of an [`Item`] to change. A pack of size 0 is removed.
@@ -109,9 +119,18 @@ impl Update {
     /// Returns the earliest rule version that has this update.
     pub fn get_rule_version(&self) -> u32 {
         match self {
-            Self::SetDateApplyingScheduled { .. } | Self::SetUtcOffset { .. } | Self::SetRegistration { .. } => 4,
+            Self::SetDateApplyingScheduled { .. }
+            | Self::SetUtcOffset { .. }
+            | Self::SetRegistration { .. }
+            | Self::ResizeHousehold { .. } => 4,
             _ => UPDATE_RULE_VERSION,
         }
+    }
+
+    /// Returns the update with the same effect that assumes nothing about supervisors' changes.
+    pub fn to_unconditional(&self) -> Self {
+        let &Self::ResizeHousehold { card, size, home_depot, ends_suspension, .. } = self else { return self.clone() };
+        Self::RegisterHouseholds { card, size: Some(size.get()), home_depot, is_existing: true, ends_suspension }
     }
 
     /// Returns the operation that makes this change to `settings`.
@@ -151,6 +170,7 @@ impl Update {
                 })?;
                 Operation::RegisterHouseholds(vec![Registration { card, size, home_depot }])
             }
+            Self::ResizeHousehold { .. } => self.to_unconditional().resolve_fields(settings)?,
             Self::SetLateIssues { max_age_days, max_monthly_count, is_home_depot_only } => {
                 Operation::SetLateIssues(Some(LateIssuePolicy {
                     max_age_days: max_age_days.unwrap_or(late_issues.max_age_days),

@@ -137,6 +137,9 @@ pub struct AdminView {
     /// What supervisors may do to the register.
     #[serde(default)]
     pub registration: RegistrationPolicy,
+    /// The number of supervisors' changes of the register so far, with those that undo one.
+    #[serde(default)]
+    pub change_count: u64,
     /// The depots that lead in turn; empty for an open election.
     #[serde(default)]
     #[schema(value_type = Vec<u16>)]
@@ -269,6 +272,7 @@ impl Ledger {
             suspended_depots: suspended_depots
                 .map(|(depot, SuspendedDepot { weight })| DepotWeight { depot, weight })
                 .collect(),
+            change_count: self.state.get(()).map_or(0, |crate::state::NextChangeId(id)| id),
             registration: self.state.get(()).unwrap_or_default(),
             depot_limits: self.state.settings.depot_limits,
             coordinators: self.list_coordinators(),

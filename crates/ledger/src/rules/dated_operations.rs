@@ -23,6 +23,8 @@ impl Executor<'_> {
         let (catalog, was_register_unset) =
             (self.catalog.clone(), self.describe_setting(&Setting::RegisterRequired).is_none());
         self.check_suspension_order(&proposal)?;
+        self.check_sizes_current(&proposal.operation, proposal.nonce)?;
+        self.record_confirmations(&proposal);
         let snapshot = is_dated.then(|| self.create_household_snapshot(&proposal.operation));
         let cancelled_proposal = match proposal.operation {
             Operation::CancelScheduled { nonce, effective_height } => {
@@ -141,6 +143,10 @@ impl Executor<'_> {
         for (id, record) in Vec::from_iter(self.scan_applied_proposals(first_height)).into_iter().rev() {
             self.transaction.delete::<AppliedProposal>(id);
             let AppliedProposal { proposal, old_values, cancelled_proposal } = &record;
+            // The former size would count the persons again who have left since.
+            if !old_values.is_empty() && self.check_sizes_current(&proposal.operation, proposal.nonce).is_err() {
+                continue;
+            }
             let new_values = Vec::from_iter(old_values.iter().map(|(setting, _)| self.describe_setting(setting)));
             // An operation that fails here writes nothing.
             let result = old_values.iter().try_for_each(|value| self.restore_setting(value));

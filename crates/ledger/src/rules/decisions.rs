@@ -56,6 +56,7 @@ impl Executor<'_> {
                 return create_error(format!("the ration period of {item} has since ended"));
             }
         }
+        bundle.operations.iter().try_for_each(|operation| self.check_sizes_current(operation, bundle.nonce))?;
         bundle.verify_labels(&self.catalog).map(drop)
     }
 
@@ -83,7 +84,7 @@ impl Executor<'_> {
                 [line] => vec![Subject::Household(get_first_card(line.card))],
                 _ => vec![Subject::Register],
             },
-            Operation::Update(Update::RegisterHouseholds { card, .. })
+            Operation::Update(Update::RegisterHouseholds { card, .. } | Update::ResizeHousehold { card, .. })
             | Operation::ClearHomeDepot { card }
             | Operation::RestoreCard { card } => vec![Subject::Household(get_first_card(*card))],
             Operation::RestoreAllowance { card, item } => {

@@ -45,6 +45,7 @@ impl Executor<'_> {
         let (mut first_card, mut exceeded_items) = (None, Vec::new());
         let mut charges = vec![Charge::None; lines.len()];
         if let Some(card) = self.resolve_beneficiary(beneficiary)?.map(|card| self.find_holder_on(card, date)) {
+            let card = self.follow_members(card, date);
             let record = self.get_household(card);
             self.check_registered(card, record.as_ref())?;
             if policy.is_home_depot_only && record.as_ref().and_then(Household::get_home_depot) != Some(self.depot) {

@@ -108,7 +108,7 @@ impl Executor<'_> {
     }
 
     pub(super) fn resolve_update(&self, update: &Update) -> Result<Operation, AdminError> {
-        let (mut update, mut household) = (update.clone(), None);
+        let (mut update, mut household) = (update.to_unconditional(), None);
         if let Update::RegisterHouseholds { card, is_existing, .. } = &mut update {
             if *is_existing && let Some((id, _)) = self.find_card_id(*card).and_then(|id| self.find_former_holder(id)) {
                 *card = self.get_card(id);

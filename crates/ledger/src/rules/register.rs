@@ -105,7 +105,8 @@ impl Executor<'_> {
 
     /// Rejects a scheduled size that would end a suspension which officers proposed after it.
     pub(super) fn check_suspension_order(&self, proposal: &Proposal) -> Result<(), AdminError> {
-        if let Operation::Update(Update::RegisterHouseholds { card, size: Some(size @ 1..), .. }) = proposal.operation
+        if let Operation::Update(update) = &proposal.operation
+            && let Update::RegisterHouseholds { card, size: Some(size @ 1..), .. } = update.to_unconditional()
             && let Some((first_card, household)) = self.find_first_card(card)
             && let Some(SuspensionNonces(nonces)) = self.transaction.get(first_card)
             && household.get_size() == 0

@@ -71,6 +71,9 @@ impl Executor<'_> {
             Operation::Update(Update::RegisterHouseholds { card, size, home_depot, .. }) => {
                 list_household(card, size.is_some(), home_depot.is_some())
             }
+            Operation::Update(Update::ResizeHousehold { card, home_depot, .. }) => {
+                list_household(card, true, home_depot.is_some())
+            }
             Operation::ClearHomeDepot { card } => list_household(card, false, true),
             Operation::SetRegisterRequired(_) => vec![Setting::RegisterRequired],
             Operation::SetLateIssues(policy) => list_late_issues([policy.is_some(); 3]),

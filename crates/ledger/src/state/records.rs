@@ -8,10 +8,10 @@ use slotledger_crypto::NodeIndex;
 use super::{
     BundleRecord, CancelledArrivals, CardRecord, ChangeId, ChangeLink, ClearedUsages, Coordinators, CorrectedReport,
     CountEffects, CountHistory, CountRulesStart, DailyChangeCount, DateHistory, DateJumps, DateRecord, Decision,
-    EmptiedLots, ExternalChanges, FormerActivity, ItemHistory, LastCounts, LastRestart, LotHistory, LotHistoryStart,
-    MergedHousehold, NextChangeId, OfficerNames, PrecedingCount, ProvisionalChange, PublicationRecord, PublishedBody,
-    ReadinessReport, Reassignment, RecallDates, Record, RefundedRanges, ReplacementChange, ReplacementOrigin,
-    SettingValue, SettledChange, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
+    EmptiedLots, ExternalChanges, FormerActivity, ItemHistory, LastCounts, LastMove, LastRestart, LotHistory,
+    LotHistoryStart, MergedHousehold, NextChangeId, OfficerNames, PrecedingCount, ProvisionalChange, PublicationRecord,
+    PublishedBody, ReadinessReport, Reassignment, RecallDates, Record, RefundedRanges, ReplacementChange,
+    ReplacementOrigin, SettingValue, SettledChange, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -114,6 +114,7 @@ define_tables! {
     SettledChange: ChangeId,
     ChangeLink: (CardNumber, (u16, u32)),
     MergedHousehold: CardNumber,
+    LastMove: CardNumber,
     DailyChangeCount: NodeIndex,
 }
 

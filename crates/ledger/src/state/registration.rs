@@ -69,6 +69,14 @@ pub(crate) struct MergedHousehold {
     pub target: CardNumber,
 }
 
+/// The last change that has taken persons from a household, or brought it persons from another.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LastMove {
+    pub id: ChangeId,
+    /// The highest nonce of an operation that has confirmed such a change.
+    pub confirming_nonce: Option<u64>,
+}
+
 /// The number of changes that a depot has made on `date`.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DailyChangeCount {

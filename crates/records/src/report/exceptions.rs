@@ -338,7 +338,7 @@ fn get_card(operation: &Operation) -> Option<Card> {
         }
         Operation::RestoreAllowance { card, .. }
         | Operation::RestoreCard { card }
-        | Operation::Update(Update::RegisterHouseholds { card, .. })
+        | Operation::Update(Update::RegisterHouseholds { card, .. } | Update::ResizeHousehold { card, .. })
         | Operation::ClearHomeDepot { card } => Some(*card),
         _ => None,
     }

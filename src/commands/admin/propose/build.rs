@@ -1,5 +1,6 @@
 //! Builds an operation from its arguments and the node's state.
 
+use std::num::NonZeroU8;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -80,12 +81,10 @@ pub fn build_operation(
             let ends_suspension = size > Some(0)
                 && (household.as_ref().is_some_and(|household| household.size == 0)
                     || has_scheduled_suspension(client, &view.scheduled, card)?);
-            Operation::Update(Update::RegisterHouseholds {
-                card,
-                size,
-                home_depot,
-                is_existing: household.is_some(),
-                ends_suspension,
+            let (is_existing, change_count) = (household.is_some(), view.change_count);
+            Operation::Update(match size.and_then(NonZeroU8::new).filter(|_| is_existing && change_count > 0) {
+                Some(size) => Update::ResizeHousehold { card, size, home_depot, ends_suspension, change_count },
+                None => Update::RegisterHouseholds { card, size, home_depot, is_existing, ends_suspension },
             })
         }
         Change::SetRegistration { is_enabled, daily_count, max_size } => {
@@ -244,7 +243,7 @@ pub fn build_operation(
 
 /// Returns what `update` amounts to in the node's present state.
 fn resolve_update(client: &Client, catalog: &Catalog, view: &AdminView, update: &Update) -> anyhow::Result<Operation> {
-    let household = match *update {
+    let household = match update.to_unconditional() {
         Update::RegisterHouseholds { card, .. } => fetch_registered_household(client, card)?,
         _ => None,
     };

@@ -25,6 +25,9 @@ pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation
             let operation = Operation::RegisterHouseholds(vec![Registration { card, size, home_depot }]);
             return collect_warnings(client, view, &operation);
         }
+        Operation::Update(update @ Update::ResizeHousehold { .. }) => {
+            return collect_warnings(client, view, &Operation::Update(update.to_unconditional()));
+        }
         Operation::RegisterHouseholds(registrations) => {
             if view.registered_count == 0 && registrations.iter().any(|registration| registration.size > 0) {
                 warnings.push("after the first registration, unregistered cards are rejected unless officers have chosen `set-register-required false`".to_owned());

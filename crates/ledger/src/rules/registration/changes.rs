@@ -6,8 +6,8 @@ use crate::{
     CardNumber, Date,
     rules::Executor,
     state::{
-        ChangeId, ChangeLink, Departure, Household, HouseholdStatus, MemberChange, MergedHousehold, NextChangeId,
-        ProvisionalChange, SettledChange,
+        ChangeId, ChangeLink, Departure, Household, HouseholdStatus, LastMove, MemberChange, MergedHousehold,
+        NextChangeId, ProvisionalChange, SettledChange,
     },
 };
 
@@ -48,10 +48,13 @@ impl Executor<'_> {
         self.charge_card_quota_of(change.depot);
         for first_card in change.iter_households() {
             self.transaction.put(get_link_id(first_card, id), &ChangeLink);
+            if change.departure.is_none() {
+                continue;
+            }
+            let last_move = self.transaction.get(first_card).unwrap_or_default();
+            self.transaction.put(first_card, &LastMove { id, ..last_move });
             // Only a household that names its first card looks for changes, so that other issues cost no lookup.
-            if change.departure.is_some()
-                && let Some(household @ Household { first_card: None, .. }) = self.get_household(first_card)
-            {
+            if let Some(household @ Household { first_card: None, .. }) = self.get_household(first_card) {
                 self.put_household(first_card, Household { first_card: Some(first_card), ..household });
             }
         }
@@ -109,6 +112,23 @@ impl Executor<'_> {
             let provisional = self.transaction.get(id).map(|ProvisionalChange(change)| (id, change, true));
             provisional.or_else(|| self.transaction.get(id).map(|SettledChange(change)| (id, change, false)))
         })
+    }
+
+    /// Returns the present card of the household in which the persons of `card` lived on `date`: another one if all of them
+    /// had left by then.
+    pub(in crate::rules) fn follow_members(&self, mut card: CardNumber, date: Date) -> CardNumber {
+        let mut min_id = 0;
+        while let Some(household) = self.get_household(card).filter(|it| it.get_size() == 0 || !it.is_registered())
+            && let Some(first_card) = household.first_card
+            && let Some((id, change, _)) = self.iter_changes(first_card).last()
+            && change.departure.is_some_and(|it| (it.source, it.remaining_size) == (first_card, 0))
+            && id >= min_id
+            && self.get_change_date(&change) < date
+            && let Some((target, _)) = self.find_former_holder(change.target)
+        {
+            (card, min_id) = (target, id + 1);
+        }
+        card
     }
 
     pub fn iter_provisional_changes(&self, first_card: CardNumber) -> impl Iterator<Item = (ChangeId, MemberChange)> {

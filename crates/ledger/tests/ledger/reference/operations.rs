@@ -25,8 +25,22 @@ impl Model {
         }
     }
 
+    /// `nonce` was the next one when `operation` was proposed.
+    pub fn is_size_current(&self, operation: &Operation, nonce: u64) -> bool {
+        match *operation {
+            Operation::RegisterHouseholds(ref lines) => {
+                lines.iter().all(|it| it.size == 0 || !self.has_moved_persons(it.card, nonce))
+            }
+            Operation::Update(Update::RegisterHouseholds { card, size: Some(1..), .. }) => {
+                !self.has_moved_persons(card, nonce)
+            }
+            _ => true,
+        }
+    }
+
     /// `node_count` is the number of depots before the operation.
     pub fn apply_operation(&mut self, operation: Operation, nonce: u64, node_count: u16) -> Option<()> {
+        require(self.is_size_current(&operation, nonce))?;
         match operation {
             Operation::SetItem(item) => {
                 let index = usize::from(self.catalog.find_item(&item.code)?);
@@ -149,8 +163,8 @@ impl Model {
                 policy.daily_count = daily_count.unwrap_or(policy.daily_count);
                 policy.max_size = max_size.unwrap_or(policy.max_size);
             }
-            Operation::ConfirmHouseholds(references) => self.review_changes(&references, true)?,
-            Operation::RevokeHouseholds(references) => self.review_changes(&references, false)?,
+            Operation::ConfirmHouseholds(references) => self.review_changes(&references, Some(nonce))?,
+            Operation::RevokeHouseholds(references) => self.review_changes(&references, None)?,
             Operation::Update(update) => unreachable!("the generator does not produce {update:?}"),
             Operation::CancelScheduled { nonce, effective_height } => {
                 let is_named = |&(date, other): &(Date, u64), _: &mut Operation| {

@@ -18,6 +18,7 @@ pub struct Change {
     remaining_size: u8,
     is_new_card: bool,
     undone_index: Option<usize>,
+    confirming_nonce: Option<u64>,
     /// The depots and sequence numbers of the source's issues so far.
     earlier_issues: BTreeSet<(u16, u64)>,
 }
@@ -93,6 +94,7 @@ impl Model {
             remaining_size,
             is_new_card,
             undone_index,
+            confirming_nonce: None,
             earlier_issues,
         }
     }
@@ -123,6 +125,25 @@ impl Model {
         used
     }
 
+    /// Returns whether a size for `card` that was proposed before `nonce` was used may count persons who have moved.
+    pub fn has_moved_persons(&self, card: Card, nonce: u64) -> bool {
+        let index = self.find_household(card);
+        let mut moves =
+            self.changes.iter().filter(|it| it.source.is_some() && [it.source, Some(it.target)].contains(&index));
+        moves.any(|change| change.is_provisional || change.confirming_nonce >= Some(nonce))
+    }
+
+    /// Returns the household in which the persons of the one with `index` lived on `date`.
+    pub fn follow_members(&self, index: usize, date: Date) -> usize {
+        let mut changes = self.changes.iter().filter(|it| it.source == Some(index) || it.target == index);
+        let departure =
+            changes.next_back().filter(|it| (it.source, it.remaining_size) == (Some(index), 0) && it.date < date);
+        match departure.filter(|_| self.households[index].size.is_none_or(|size| size == 0)) {
+            Some(change) => self.follow_members(change.target, date),
+            None => index,
+        }
+    }
+
     pub fn has_provisional_persons(&self, index: usize) -> bool {
         self.changes.iter().any(|change| change.is_provisional && change.target == index)
     }
@@ -136,10 +157,10 @@ impl Model {
         self.find_provisional_changes(|_, change| depots.contains(&change.entry_id.0) && change.date >= since)
     }
 
-    pub fn review_changes(&mut self, references: &[ChangeReference], is_confirmed: bool) -> Option<()> {
+    pub fn review_changes(&mut self, references: &[ChangeReference], confirming_nonce: Option<u64>) -> Option<()> {
         let indexes = self.find_provisional_changes(|index, _| references.iter().any(|it| it.id == index as u64));
         require(!indexes.is_empty())?;
-        if !is_confirmed {
+        if confirming_nonce.is_none() {
             self.undo_changes(&indexes, true);
             return Some(());
         }
@@ -148,7 +169,7 @@ impl Model {
             require(
                 self.find_provisional_changes(|other, earlier| other < index && change.rests_on(earlier)).is_empty(),
             )?;
-            self.changes[index].is_provisional = false;
+            (self.changes[index].is_provisional, self.changes[index].confirming_nonce) = (false, confirming_nonce);
         }
         Some(())
     }

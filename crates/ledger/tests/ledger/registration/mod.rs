@@ -39,6 +39,12 @@ impl Fixture {
         self.apply_operation(json!({"update": {"set_registration": fields}}));
     }
 
+    fn create_resizing(&self, card: u64, size: usize, home_depot: Option<u16>) -> Value {
+        let change_count = self.ledger.get_admin_view().change_count;
+        let fields = json!({"card": card, "size": size, "home_depot": home_depot, "ends_suspension": false, "change_count": change_count});
+        json!({"update": {"resize_household": fields}})
+    }
+
     fn list_changes(&self, cards: &[u64]) -> Vec<ChangeReference> {
         let changes = self.ledger.iter_provisional_changes(None).map(|view| view.change);
         changes.filter(|change| cards.iter().any(|&card| change.household == card.into())).collect()
@@ -271,4 +277,58 @@ fn mistyped_date_does_not_apply_a_scheduled_undoing_of_registrations() {
     assert!(fixture.propose_day(50).unwrap_err().contains("cannot be taken back"));
     fixture.advance_days(5);
     assert_eq!(fixture.get_card_status(7), CardStatus::Unknown);
+}
+
+#[test]
+fn size_that_was_proposed_before_a_split_does_not_apply() {
+    let update = json!({"update": {"register_households": {"card": 1, "size": 7, "home_depot": null}}});
+    let register = json!({"register_households": [{"card": 1, "size": 7}, {"card": 2, "size": 2}]});
+    for operation in [create_fixture().create_resizing(1, 7, None), update, register] {
+        // The last case is the control.
+        for (is_scheduled, is_split, is_confirmed) in
+            [(false, true, false), (false, true, true), (true, true, false), (true, true, true), (false, false, false)]
+        {
+            let mut fixture = create_fixture();
+            let bundle = fixture.create_bundle(json!([operation]));
+            if is_scheduled {
+                fixture.schedule_operation(1, operation.clone());
+            }
+            if is_split {
+                fixture.assert_applied(1, create_split(1, 3, 3));
+            }
+            if is_confirmed {
+                fixture.submit_operation(Operation::ConfirmHouseholds(fixture.list_changes(&[3]))).unwrap();
+            }
+            match is_scheduled {
+                true => fixture.advance_days(1),
+                false => _ = fixture.submit_message(0, &fixture.sign_bundle(&bundle)),
+            }
+            assert_eq!(fixture.ledger.get_household(1).size, if is_split { 3 } else { 7 }, "{operation}");
+            fixture.apply_operation(fixture.create_resizing(1, 4, None));
+            assert_eq!(fixture.ledger.get_household(1).size, 4);
+        }
+    }
+}
+
+#[test]
+fn corrected_date_does_not_restore_the_size_from_before_a_split() {
+    let mut fixture = create_fixture();
+    fixture.schedule_operation(20, fixture.create_resizing(1, 7, None));
+    fixture.set_day(25);
+    fixture.assert_applied(1, create_split(1, 3, 4));
+    fixture.set_day(0);
+    assert_eq!([1, 3].map(|card| fixture.ledger.get_household(card).size), [3, 4]);
+}
+
+#[test]
+fn late_issue_to_a_merged_card_charges_the_household_that_has_its_persons() {
+    let mut fixture = create_fixture();
+    fixture.assert_applied(0, create_registration(7, 1));
+    fixture.assert_applied(0, create_merge(2, 1, None));
+    fixture.assert_applied(0, create_merge(1, 7, None));
+    fixture.advance_days(1);
+    let sequence = fixture.assert_applied(3, create_late_issue(2, 100, fixture.get_date(1)));
+    assert_eq!(fixture.list_remaining([7]), [350]);
+    fixture.assert_applied(3, create_reverse(sequence));
+    assert_eq!(fixture.list_remaining([7]), [450]);
 }

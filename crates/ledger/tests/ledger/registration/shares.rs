@@ -197,8 +197,8 @@ impl Valley {
             25 if !self.households.is_empty() => {
                 let persons = self.create_persons(1);
                 self.move_persons(&persons, Some(card));
-                let line = json!({"card": card, "size": self.households[&card].len(), "home_depot": depot});
-                let operation = serde_json::from_value(json!({"register_households": [line]})).unwrap();
+                let operation = self.fixture.create_resizing(card, self.households[&card].len(), Some(depot));
+                let operation = serde_json::from_value(operation).unwrap();
                 assert!(self.apply_operation("birth and move", operation));
             }
             _ => {
