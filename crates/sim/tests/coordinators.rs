@@ -124,6 +124,29 @@ fn status_names_the_hostile_coordinator_and_its_predecessors_skip_it() {
     assert!(counts[0] > COORDINATORS.len() / 2 && counts[1..].iter().all(|&count| 3 * count < counts[0]), "{counts:?}");
 }
 
+/// Returns the longest wait in seconds while `coordinators` and other nodes, `f` in all, follow `strategy`.
+fn measure_hostile_coordinators(strategy: Strategy, coordinators: &[NodeIndex], seed: u64) -> f64 {
+    let nodes = coordinators.iter().copied().chain(10..).take(10);
+    measure_max_latency_s(&create_coordinated_scenario(create_attack(strategy, nodes), 480), seed)
+}
+
+#[test]
+fn hostile_minority_of_the_coordinators_cannot_keep_the_channel() {
+    for (strategy, coordinators) in [(Strategy::Collude, &[0, 2][..]), (Strategy::EclipseCoordinators, &[0])] {
+        let latency_s = measure_hostile_coordinators(strategy, coordinators, 1);
+        assert!(latency_s <= 2.0 * DEADLINE_S, "{strategy:?} takes {latency_s} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: hostile coordinators")]
+fn two_hostile_coordinators_meet_the_deadline() {
+    for seed in 1..=12 {
+        let latency_s = measure_hostile_coordinators(Strategy::Covert, &[0, 1], seed);
+        assert!(latency_s <= DEADLINE_S, "known bug: hostile coordinators: seed {seed} takes {latency_s} s");
+    }
+}
+
 /// Each of these coordinators leaves out the busiest depots, so only a guest can serve them.
 #[test]
 fn depots_are_served_although_every_coordinator_is_hostile() {

@@ -61,7 +61,7 @@ impl Pace {
 
     /// Returns the length of a contested term while a coordinator is online (rule O3).
     pub fn get_turn_slots(self, timing: &Timing) -> Slot {
-        4 * self.0 + timing.get_ordinary_pace_slots()
+        2 * self.0 + timing.get_service_slots()
     }
 
     /// Returns the age from which a complaint can be about a term's own leader (rule C3).

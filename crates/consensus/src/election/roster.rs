@@ -3,9 +3,11 @@
 use slotledger_crypto::{NodeIndex, NodeSet};
 
 use super::lottery::PERIOD_SLOTS;
-use super::vacancy::HEAD_START_SLOTS;
 use crate::timing::Slot;
 use crate::wire::Lease;
+
+/// The first candidate's time. If it has missed the release, it starts only after a silence timeout.
+const FIRST_TURN_SLOTS: Slot = 3 * PERIOD_SLOTS;
 
 /// One node's view of the coordinators.
 #[derive(Clone, Debug, Default)]
@@ -82,7 +84,7 @@ impl Roster {
         for (node, is_expected) in named_nodes.chain(others.map(|node| (node, self.online_nodes.contains(node)))) {
             turns.push((node, delay_slots));
             if is_expected {
-                delay_slots += if delay_slots == 0 { HEAD_START_SLOTS } else { PERIOD_SLOTS };
+                delay_slots += if delay_slots == 0 { FIRST_TURN_SLOTS } else { PERIOD_SLOTS };
             }
         }
         (turns, delay_slots)

@@ -211,9 +211,9 @@ fn coordinator_may_name_neither_a_recent_leader_nor_an_ordinary_node() {
 #[test]
 fn election_starts_only_after_the_turns_of_the_coordinators() {
     let mut leadership = create_coordinated_follower(2);
-    assert!(!offer_claim(&mut leadership.clone(), 1, 8, 419) && offer_claim(&mut leadership.clone(), 1, 8, 420));
+    assert!(!offer_claim(&mut leadership.clone(), 1, 8, 431) && offer_claim(&mut leadership.clone(), 1, 8, 432));
     leadership.update(402);
     let vacancy = leadership.get_vacancy(402).unwrap();
-    assert!(vacancy.get_lottery(461).is_none() && vacancy.get_lottery(468).is_some());
-    assert!(!offer_claim(&mut leadership, 0, 8, 468), "the last leader has no turn");
+    assert!(vacancy.get_lottery(473).is_none() && vacancy.get_lottery(480).is_some());
+    assert!(!offer_claim(&mut leadership, 0, 8, 480), "the last leader has no turn");
 }

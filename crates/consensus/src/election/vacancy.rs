@@ -8,7 +8,7 @@ use crate::wire::Draw;
 
 /// The time in which a candidate's first plan arrives.
 pub const FIRST_PLAN_SLOTS: Slot = 4;
-/// The head start of the next coordinator or the standby, in which it can repeat a lost plan.
+/// The head start of the standby or the next coordinator, in which it can repeat a lost plan.
 pub const HEAD_START_SLOTS: Slot = 2 * PERIOD_SLOTS;
 
 /// The reason why the channel has no leader.
