@@ -471,3 +471,20 @@ fn register_history_skips_the_blocks_without_events() {
     let history = RegisterHistory::new(&create_genesis(4, vec![registration]), &[], last_height);
     assert_eq!(history.get_holder(18, (last_height, 0)).size, 3);
 }
+
+#[test]
+fn card_of_a_reversed_registration_may_later_replace_another() {
+    let registrations = (1..=200).map(|card| Registration { card: Card::Number(card), size: 6, home_depot: None });
+    let mut chain = Chain::new(Vec::new(), &create_genesis(4, registrations.collect()));
+    let policy = Update::SetRegistration { is_enabled: Some(true), daily_count: None, max_size: None };
+    chain.append_operation(Operation::Update(policy));
+    let sequence = chain.apply_request(0, "amina", json!({"kind": "register", "household": 900, "size": 4}));
+    chain.apply_request(0, "amina", json!({"kind": "reverse", "target_sequence": sequence}));
+    let issue = json!({"kind": "issue", "item": "diesel", "quantity": 1, "recipient": "clinic-1"});
+    let entry = chain.ledger().resolve_request(&serde_json::from_value(issue).unwrap()).unwrap();
+    chain.append_entries(vec![(1, entry); 200], true);
+    chain.apply_request(0, "amina", json!({"kind": "replace_card", "household": 5, "new_card": 900}));
+    chain.apply_request(0, "amina", json!({"kind": "issue", "item": "rice", "quantity": 30, "household": 900}));
+    let rows = build_distribution_report(&open_archive(chain), "2025-01".parse().unwrap(), Some(0)).unwrap().rows;
+    assert_eq!((rows[0].households, rows[0].persons), (1, 6));
+}

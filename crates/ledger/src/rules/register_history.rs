@@ -217,6 +217,13 @@ impl RegisterHistory {
             let undone_times =
                 executor.undone_changes.drain(..).filter_map(|id| changes.change_times.get(&id).copied());
             changes.undoing_nonces.extend(undone_times.filter_map(|time| Some((time, undoing_nonce?))));
+            // The ledger had deleted the new card's unregistered record. The fewer entries here may not have reached it.
+            if let Some(&&RegisterEntry { entry: Entry::ReplaceCard { new_card, .. }, .. }) = entries.get(step_index)
+                && let Some(card) = executor.find_card_id(new_card)
+                && executor.get_household(card).is_some_and(|household| !household.is_registered())
+            {
+                executor.transaction.delete::<CardRecord>(card);
+            }
             // An operation on stock or collections fails here, and one that the ledger rejected is absent.
             let authorization = entries.get(step_index).and_then(|entry| entry.authorization.as_ref());
             executor.replayed_proposals = authorization.filter(|it| it.is_bundle).map(|it| it.proposals.clone());
