@@ -530,7 +530,11 @@ fn resumed_nodes_wait_for_exactly_the_depot_that_is_off_until_it_is_named_absent
             for &node in &lost_nodes {
                 let (status, height) = simulation.get_status(node).unwrap();
                 let actual = (Some(height), Vec::from_iter(status.awaited_depots.iter()));
-                assert_eq!(actual, (resume_height, vec![off_node]), "{topology:?}, seed {seed}, node {node}");
+                // A node that alone has committed a later block may not vote at all, whoever it hears (rule R3).
+                let lacks_own_block = status.voted_height > height + 1;
+                let expected = (resume_height, if lacks_own_block { Vec::new() } else { vec![off_node] });
+                assert_eq!(actual, expected, "{topology:?}, seed {seed}, node {node}");
+                assert_eq!(status.is_disk_lost, lacks_own_block, "{topology:?}, seed {seed}, node {node}");
             }
             simulation.set_options(Options {
                 resume_height,
