@@ -42,7 +42,11 @@ impl Persister {
                 self.writer.check_files()?;
             } else {
                 self.due_checkpoint = batch.checkpoint.take().or(self.due_checkpoint.take());
+                // The clients do not wait for the vote record, unless it would then wait for an earlier count file.
+                let is_count_synced = count_thread.as_ref().is_none_or(ScopedJoinHandle::is_finished);
+                let record_batch = is_count_synced.then(|| batch.split_vote_record()).flatten();
                 self.persist_batch(shared, scope, &mut count_thread, batch)?;
+                record_batch.map_or(Ok(()), |batch| self.confirm_batch(shared, &batch))?;
                 self.writer.run_due_wal_checkpoint()?;
             }
             self.vote_files.run_due_replacement()?;
@@ -65,6 +69,13 @@ impl Persister {
         Ok(self.vote_files.replace_record_file(Instant::now())?)
     }
 
+    /// Writes the vote files of `batch`, whose transaction is durable, and then tells the core.
+    fn confirm_batch(&mut self, shared: &Shared, batch: &WriteBatch) -> Result<(), NodeError> {
+        self.vote_files.write_batch(batch)?;
+        batch.last_write_id.into_iter().for_each(|write_id| shared.driver.confirm_sync(write_id));
+        Ok(())
+    }
+
     /// Only the clients wait for the count file. `count_thread` syncs it beside the next batch, since on a slow disk a
     /// vote that queued behind that sync would miss its window.
     fn persist_batch<'scope>(
@@ -82,7 +93,6 @@ impl Persister {
         }
         let start = Instant::now();
         let count_sync = self.writer.commit_batch(&batch)?;
-        self.vote_files.write_batch(&batch)?;
         shared.metrics.sync_duration.observe(start.elapsed().as_secs_f64());
         for step in &batch.chain_steps {
             let (height, block_hash, state_root) = match step {
@@ -104,9 +114,7 @@ impl Persister {
                 commit_log.append_line(height, &block_hash, &state_root)?;
             }
         }
-        if let Some(write_id) = batch.last_write_id {
-            shared.driver.confirm_sync(write_id);
-        }
+        self.confirm_batch(shared, &batch)?;
         // A batch with only votes does not wake the HTTP thread.
         if !View::is_changed_by(&batch) {
             return Ok(());

@@ -88,6 +88,12 @@ impl WriteBatch {
             && self.diverged_height.is_none()
     }
 
+    /// Moves the vote record, if there is one, to a batch that is synced after this one. Only the core waits for that.
+    pub fn split_vote_record(&mut self) -> Option<Self> {
+        let vote_record = Some(self.vote_record.take()?);
+        Some(Self { vote_record, last_write_id: self.last_write_id.take(), ..Self::default() })
+    }
+
     /// Adds the writes of `later`.
     pub fn append_batch(&mut self, later: Self) {
         self.submissions.extend(later.submissions);

@@ -255,6 +255,8 @@ pub struct WriteBuffer {
     waiting_batch: Option<Box<WriteBatch>>,
     /// The end of the running sync, and its writes.
     running_sync: Option<(i64, Box<WriteBatch>)>,
+    /// The vote record of those writes.
+    record_batch: Option<WriteBatch>,
 }
 
 impl WriteBuffer {
@@ -266,8 +268,12 @@ impl WriteBuffer {
     /// Returns the end of the running sync.
     pub fn start_sync(&mut self, now_us: i64, sync_us: i64) -> Option<i64> {
         if self.running_sync.is_none() {
-            let batch = self.waiting_batch.take()?;
-            self.running_sync = Some((now_us + sync_us * (1 + i64::from(batch.vote_record.is_some())), batch));
+            let batch = self.record_batch.take().map(Box::new).or_else(|| {
+                let mut batch = self.waiting_batch.take()?;
+                self.record_batch = batch.split_vote_record();
+                Some(batch)
+            })?;
+            self.running_sync = Some((now_us + sync_us, batch));
         }
         self.running_sync.as_ref().map(|(end_us, _)| *end_us)
     }
@@ -295,6 +301,11 @@ mod tests {
         assert_eq!(buffer.start_sync(10_000, 10_000), Some(20_000));
         assert_eq!(buffer.finish_sync(20_000).unwrap().last_write_id, Some(2));
         buffer.push(WriteBatch { vote_record: Some(Vec::new()), ..create_batch(3) });
-        assert_eq!(buffer.start_sync(20_000, 10_000), Some(40_000));
+        assert_eq!(buffer.start_sync(20_000, 10_000), Some(30_000));
+        assert_eq!(buffer.finish_sync(30_000).unwrap().last_write_id, None);
+        buffer.push(create_batch(4));
+        assert_eq!(buffer.start_sync(30_000, 10_000), Some(40_000));
+        let batch = buffer.finish_sync(40_000).unwrap();
+        assert_eq!((batch.last_write_id, batch.vote_record), (Some(3), Some(Vec::new())));
     }
 }

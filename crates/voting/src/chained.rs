@@ -80,6 +80,16 @@ impl<Value: Copy + Eq> ChainedVoter<Value> {
         Ok(())
     }
 
+    /// Makes the record cover a finalize vote with any child, unless [`ChainedVoter::finalize`] refuses `vote`.
+    ///
+    /// `unknown_child` must be no block's value. The result then allows only votes that every record allows which
+    /// differs from this one by such a finalize vote, so a node can store it before it knows the child.
+    pub fn reserve_finalize(&mut self, vote: Vote<Value>, unknown_child: Value) {
+        if self.finalize(vote).is_ok() {
+            self.child = Some(unknown_child);
+        }
+    }
+
     /// Returns the highest round in which the voter has voted, or 0.
     pub fn get_last_voted_round(&self) -> Round {
         self.voter.get_last_voted_round()

@@ -138,7 +138,7 @@ impl Leader {
         let symbol_count = usize::from(poll.transfer.leader_count + poll.transfer.relay_count);
         let proposal_us =
             symbol_count as i64 * SLOT_US / timing.count_lent_windows(poll.transfer.symbol_bytes.into()) as i64;
-        let first_slot = (context.start + proposal_us + context.host_speed.vote_us + 2 * SLOT_US).slot();
+        let first_slot = (context.start + proposal_us + context.vote_us + 2 * SLOT_US).slot();
         let slot_count = poll.count_missing_votes() / timing.count_lent_windows(VOTE_BYTES) + 1;
         let owners = (first_slot..).take(slot_count).filter_map(context.find_free_owner).collect();
         let voters = poll.select_voters(context, self.reach.yield_rate, owners, &mut self.rng);

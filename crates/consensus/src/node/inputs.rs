@@ -57,6 +57,7 @@ impl Core for Node {
         self.mempool.record_sync(id);
         if self.vote_log.record_sync(id) {
             self.mempool.release_boot_entry();
+            self.host_speed.finish_sync(self.now);
         }
         if !had_vote {
             self.release_vote();

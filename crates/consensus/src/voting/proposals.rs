@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use slotledger_core_api::WriteId;
 use slotledger_crypto::{Aggregate, Digest, Signature};
-use slotledger_link::LocalTime;
 
 use super::ballot::{Ballot, ProposalError, has_base};
 use crate::chain::ChainView;
@@ -20,8 +19,6 @@ const MAX_BALLOT_COUNT: usize = 3;
 /// A ballot with this node's part in it.
 pub struct OpenBallot {
     pub ballot: Arc<Ballot>,
-    /// When the evaluation started, if the vote has waited for nothing else since.
-    pub start: Option<LocalTime>,
     /// This node's signature. It must stay private unless `decision` allows it.
     pub signature: Signature,
     /// The write that must be synced before the vote is sent, or the reason not to vote.

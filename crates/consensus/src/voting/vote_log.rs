@@ -3,7 +3,7 @@
 use slotledger_core_api::{DiskState, RESUME_HEIGHT_COUNT, Recovery, Write, WriteId};
 use slotledger_crypto::{Digest, NodeIndex};
 use slotledger_ledger::{Certificate, Committee};
-use slotledger_voting::ChainedVoter;
+use slotledger_voting::{ChainedVoter, Vote};
 
 use super::ballot::{Ballot, Subject};
 use super::stored_state::{VoteRecord, VotingState};
@@ -14,18 +14,23 @@ use crate::outbox::Outbox;
 use crate::signer::Signer;
 use crate::timing::Slot;
 
+/// Stands for any child in a stored vote. No block has this hash, so after a restart the node names none at that height.
+const UNKNOWN_CHILD: Digest = [0xff; 32];
+
 /// The voting rules' state with its two stored copies.
 pub struct VoteLog {
     voter: Voter,
     recorder: VoteRecorder,
     /// The last write of the latest voting state and its vote record; 0 before the first.
     write_id: WriteId,
+    /// The finalize vote that is stored ahead of its proposal. It binds the node only after a restart.
+    reservation: Option<Vote<Digest>>,
 }
 
 impl VoteLog {
     /// Returns the log at the boot, with the `stored_votes` at `height`.
     pub fn new(recorder: VoteRecorder, height: u64, stored_votes: ChainedVoter<Digest>) -> Self {
-        Self { voter: Voter::new(recorder.get_votes(height, stored_votes)), recorder, write_id: 0 }
+        Self { voter: Voter::new(recorder.get_votes(height, stored_votes)), recorder, write_id: 0, reservation: None }
     }
 
     pub fn voter(&self) -> &Voter {
@@ -45,9 +50,30 @@ impl VoteLog {
     /// Moves on to the votes at `height`.
     pub fn start_height(&mut self, height: u64) {
         self.voter = Voter::new(self.recorder.get_votes(height, Default::default()));
+        self.reservation = None;
     }
 
-    /// Applies the voting rules to `ballot` in `slot`. Returns whether the vote is new, and so must be saved.
+    /// Returns the votes for the disk: those of this node, and its reservation unless it has voted in a later round.
+    fn get_stored_votes(&self) -> ChainedVoter<Digest> {
+        let mut votes = self.voter.record();
+        self.reservation.into_iter().for_each(|vote| votes.reserve_finalize(vote, UNKNOWN_CHILD));
+        votes
+    }
+
+    /// Reserves a finalize vote on `tip` with any child, so that the vote itself needs no sync. Returns whether the
+    /// reservation is new, and so must be saved.
+    pub fn reserve_vote(&mut self, tip: &AttestedBlock) -> bool {
+        let previous_votes = self.get_stored_votes();
+        self.reservation = Some(Vote { round: tip.attestation.get_round(), value: tip.candidate.hash() });
+        self.get_stored_votes() != previous_votes
+    }
+
+    /// Returns whether the stored votes cover the next finalize vote at this height.
+    pub fn has_reservation(&self) -> bool {
+        self.reservation.is_some() && self.get_stored_votes().lock() == self.reservation
+    }
+
+    /// Applies the voting rules to `ballot` in `slot`. Returns whether the stored votes lack the vote, and so must be saved.
     pub fn record_vote(
         &mut self,
         ballot: &Ballot,
@@ -57,7 +83,8 @@ impl VoteLog {
         if let Subject::Notarize { round, .. } = ballot.subject {
             self.voter.record_proposal(ballot.lease.leader, round, ballot.base.committee().max_faulty());
         }
-        self.voter.record_vote(&ballot.subject, tip, slot)
+        let previous_votes = self.get_stored_votes();
+        self.voter.record_vote(&ballot.subject, tip, slot).map(|()| self.get_stored_votes() != previous_votes)
     }
 
     /// Returns whether a voting state of this boot is on disk once `synced_id` is.
@@ -68,7 +95,7 @@ impl VoteLog {
 
     pub fn create_record(&self, chain: &Chain, recovery: &Recovery) -> VoteRecord {
         let is_incomplete = matches!(recovery.disk_state(), DiskState::Lost(_));
-        VoteRecord { height: chain.height() + 1, votes: self.voter.record(), is_incomplete }
+        VoteRecord { height: chain.height() + 1, votes: self.get_stored_votes(), is_incomplete }
     }
 
     /// Returns this node's votes, if the vote record lacks one of them.
@@ -91,7 +118,7 @@ impl VoteLog {
         let (tip, disk_state) = (chain.view().tip(), recovery.disk_state());
         let state = VotingState {
             height: chain.height() + 1,
-            record: self.voter.record(),
+            record: self.get_stored_votes(),
             boot_ids: disk_state.boot_ids().to_vec(),
             slot,
             attestation: tip.map(|tip| tip.attestation),

@@ -74,14 +74,13 @@ impl Voter {
         }
     }
 
-    /// Records a vote on `subject`, whose first block is at this voter's height. Returns whether the record changed.
+    /// Records a vote on `subject`, whose first block is at this voter's height.
     pub fn record_vote(
         &mut self,
         subject: &Subject,
         tip: Option<&AttestedBlock>,
         slot: Slot,
-    ) -> Result<bool, Abstention> {
-        let previous_record = self.record;
+    ) -> Result<(), Abstention> {
         let result = match subject {
             Subject::Renew if tip.is_some() => return Err(Abstention::HasNewerTip),
             Subject::Renew => Ok(()),
@@ -107,7 +106,7 @@ impl Voter {
                 }
             }
         };
-        result.map(|()| self.record != previous_record).map_err(|refusal| match refusal {
+        result.map_err(|refusal| match refusal {
             ChainRefusal::Vote(Refusal::Locked(_)) => Abstention::HasNewerTip,
             ChainRefusal::Vote(Refusal::StaleRound(_)) => {
                 Abstention::Objection(Objection::StaleRound(self.get_min_era(tip, slot)))

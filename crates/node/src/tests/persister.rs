@@ -54,6 +54,19 @@ fn sync_of_the_count_file_delays_the_reply_but_no_vote() {
 }
 
 #[test]
+fn sync_of_the_vote_record_delays_no_reply() {
+    let depot = Depot::new();
+    let submissions = vec![create_pending_submission(1, "first", &depot.encode_entry(create_issue(1)))];
+    run_with_persister(&depot, |shared| {
+        run_with_blocked_syncs(&depot.config.secret_key_file.with_extension("votes"), || {
+            let vote_record = Some(b"vote one".into());
+            shared.write_queue.push_batch(WriteBatch { submissions, vote_record, ..WriteBatch::default() });
+            wait_until(|| shared.view.borrow().last_ticket == 1);
+        });
+    });
+}
+
+#[test]
 fn backup_of_a_running_node_is_a_copy_when_it_is_written_in_place() {
     for is_stop_clean in [true, false] {
         let depot = Depot::new();
