@@ -1,0 +1,42 @@
+# Hiding the two syncs of a vote
+
+## Problem
+
+On a field computer a sync takes 200 ms. Rule V6 needs two in a row before each vote, so every poll paused for about 430 ms, and
+an entry waits for three polls. A busy depot's vote also queued behind the sync of a clerk's entry.
+
+The roofline is no pause: the collection of the next block and its proposal take 900 ms, in which the disk is nearly idle.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Sync the database and the vote record at the same time | Not built. It saves one sync at best, and none if one SD card runs them in turn. A crash can leave a lock in the record without its block, at every node of a power cut. |
+| Sync only the vote record for a vote | Not built. A restored record beside an intact database would then hide a vote. |
+| Store the finalize vote when the certificate arrives, with an unknown child | Chosen |
+
+All of a finalize vote but its child is known one plan before the proposal. The *reservation* stores the vote with a child that no
+block has. The order of the writes, their contents and their checks at a boot are as before. A restarted node is in the state of one that has
+finalized the block and named some other child, which V3 and V5 allow, so the safety argument and the model check cover it.
+
+The cost is that such a node names no child at that height. A leader that follows a failure asks for none anyway (V8).
+
+The commit and the reservation share one transaction, which saves one of a round's two. The clerk's reply would then wait for the
+vote record, so the node and the simulator now report a commit between the two syncs. The simulator can also cut the power between them, which it could not before.
+
+## Results
+
+`slow_host` with 235 s of load, stand-in signatures, seeds 61001 and 61002.
+
+| | p50, s | p99, s | Idle time per poll, ms |
+|---|---|---|---|
+| Before | 9.41 | 12.7 | 420 |
+| Reservations | 8.60 | 12.0 | 200 |
+
+`search --size disks` passes 300 of 300 seeds.
+
+## What remains
+
+A lock needs its notarization on disk. In 30% of the rounds, the certificate lacks the vote of a depot with an unsigned batch, and its
+confirmation arrives only with the proposal. Those rounds still pause. A reservation on the incomplete certificate would let a power cut
+lock every node on a block that can only be amended.
