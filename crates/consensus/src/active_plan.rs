@@ -317,6 +317,10 @@ impl ActivePlan {
                 peers.record_relay_results(schedule, self.symbol_senders);
             }
         }
+        if schedule.plan.find_manifest().is_some() {
+            let is_symbol = |window: &&Window| matches!(window.duty, Duty::Proposal(_));
+            peers.record_manifest_result(schedule.windows.iter().filter(is_symbol).count(), next_start);
+        }
         if schedule.plan.has_proposal() && !schedule.plan.backbones.is_empty() {
             // A head has worked if its own report has arrived.
             let active_nodes = self.backbone_senders.union(&self.get_relayed_nodes(None));

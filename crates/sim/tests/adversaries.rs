@@ -100,7 +100,7 @@ fn censoring_leader_is_replaced() {
 
 /// Plays `scenario`. Returns its record, and the indexes of the intervals of [`SAMPLE_US`] in which `babbler` knew a
 /// running plan of another leader than `victim`. No insider can predict the windows of a plan that it has not received.
-/// Returns `None` if `victim` leads in over a quarter of the intervals.
+/// Returns `None` if `victim` leads in over a quarter of the intervals, or `babbler`, whose plans nobody hears, takes itself for the leader.
 fn play_with_plan_samples(
     scenario: &Scenario,
     seed: u64,
@@ -112,7 +112,9 @@ fn play_with_plan_samples(
     let has_plan = |sample_index: &i64| {
         simulation.run_until(sample_index * SAMPLE_US);
         let statuses = [babbler, victim].map(|node| simulation.get_status(node).unwrap().0);
-        leading_count += i64::from(statuses.iter().any(|status| status.leader == Some(victim)));
+        leading_count += i64::from(
+            statuses.iter().any(|status| status.leader == Some(victim)) || statuses[0].leader == Some(babbler),
+        );
         statuses.iter().all(|status| status.step.is_some() && status.leader != Some(victim))
     };
     let sample_indexes = (FROM_S * SECOND_US / SAMPLE_US..UNTIL_S * SECOND_US / SAMPLE_US).filter(has_plan).collect();
@@ -124,16 +126,16 @@ fn play_with_plan_samples(
 
 #[test]
 fn aimed_babbler_hits_its_victim_within_its_airtime_share() {
-    let babbler = 0;
     for (airtime_share, min_jammed_fraction) in [(0.005, 0.1), (0.1, 0.8)] {
         for seed in 1..=6 {
             // The frames of a leader are not sampled, so the victim is the first node that seldom leads.
-            let (victim, record, sample_indexes) = (1..7)
-                .find_map(|victim| {
+            let (babbler, victim, record, sample_indexes) = (0..2)
+                .flat_map(|babbler| (babbler + 1..7).map(move |victim| (babbler, victim)))
+                .find_map(|(babbler, victim)| {
                     let babble = FaultKind::Babble { airtime_share, victims: vec![victim], period_us: None };
                     let scenario = create_scenario(vec![create_fault(babble, &[babbler], FROM_S, UNTIL_S)]);
                     let (record, sample_indexes) = play_with_plan_samples(&scenario, seed, babbler, victim)?;
-                    Some((victim, record, sample_indexes))
+                    Some((babbler, victim, record, sample_indexes))
                 })
                 .unwrap();
             let (noise_frames, mut victim_frames) = (list_frames(&record, &[babbler]), list_frames(&record, &[victim]));
@@ -143,9 +145,10 @@ fn aimed_babbler_hits_its_victim_within_its_airtime_share() {
                     <= airtime_share * DURATION_US as f64
             );
             victim_frames.retain(|frame| sample_indexes.binary_search(&(frame.start_us / SAMPLE_US)).is_ok());
-            // A bidder chooses its window in secret. The size of a bid depends on the number of its draw.
+            // A bidder chooses its window in secret, as does a voter in open windows, whose frame is 5 bytes shorter than the
+            // longest bid. The size of a bid depends on the number of its draw.
             let max_bid_bytes = BID_BYTES + LENT_OVERHEAD_BYTES;
-            victim_frames.retain(|frame| !(max_bid_bytes - 4..=max_bid_bytes).contains(&frame.payload_bytes));
+            victim_frames.retain(|frame| !(max_bid_bytes - 5..=max_bid_bytes).contains(&frame.payload_bytes));
             let (frame_count, jammed_fraction) =
                 (victim_frames.len(), compute_overlap_fraction(&victim_frames, &noise_frames));
             assert!(

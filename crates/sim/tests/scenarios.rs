@@ -4,6 +4,8 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use slotledger_medium::Topology;
 use slotledger_scenario::*;
 use slotledger_sim::{Settings, simulate};
@@ -12,10 +14,9 @@ const SEED: u64 = 1;
 
 /// The templates of which some seeds miss the deadline. Each has an expected failure, and two limits on its median run:
 /// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
-const LATE_LIMITS: [(&str, f64, f64); 13] = [
+const LATE_LIMITS: [(&str, f64, f64); 12] = [
     ("babble_aimed", 2.0, 70.0),
     ("babble_periodic", 10.0, 180.0),
-    ("counter_capacity", 10.0, 120.0),
     ("counter_mixed", 2.0, 80.0),
     ("covert", 12.0, 120.0),
     ("eclipse", 10.0, 120.0),
@@ -260,8 +261,18 @@ fn babble_periodic_meets_the_deadline() {
 
 #[test]
 #[should_panic(expected = "known bug: late entries under overload")]
-fn counter_capacity_meets_the_deadline() {
-    check_accepted_deadline("counter_capacity", "late entries under overload");
+fn overload_meets_the_deadline() {
+    let (mut scenario, _) = load_template("counter_capacity").generate(SEED).unwrap();
+    scenario.duration_us = 200 * SECOND_US;
+    for seed in 1..=4 {
+        let (load, mut rng) =
+            (LoadPhase { from_s: 60, until_s: 100, rate_per_s: 800.0 }, ChaCha8Rng::seed_from_u64(seed));
+        scenario.workload = generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut rng);
+        let entries = play_scenario(&scenario, seed).entries;
+        let waits_us = entries.iter().filter_map(|entry| Some(entry.commit_us? - entry.accepted_us?));
+        let wait_s = waits_us.max().unwrap() as f64 / SECOND_US as f64;
+        assert!(wait_s <= DEADLINE_S, "known bug: late entries under overload: {wait_s} s with seed {seed}");
+    }
 }
 
 fn check_scenario(name: &str) {
@@ -291,7 +302,7 @@ fn check_median_run(name: &str, max_late_percent: f64, max_wait_s: f64) {
         assert_eq!(failure, None, "{name} with seed {seed}");
         let late_percent = 100.0 * figures.late_count as f64 / figures.entry_count as f64;
         // A template above the guaranteed rate may refuse entries for longer.
-        let is_admitted = !matches!(name, "babble_periodic" | "counter_capacity");
+        let is_admitted = name != "babble_periodic";
         let wait_s = figures.accepted_max_s.max(if is_admitted { figures.latency_s.max } else { 0.0 });
         let p99_slots = figures.latency_slots.p99;
         let summary = format!("seed {seed}: {late_percent:.2}% late, p99 {p99_slots:.0} slots, at most {wait_s:.0} s");

@@ -14,6 +14,8 @@ use crate::wire::{ObjectId, ObjectKind, SYMBOL_INDEX_COUNT, Symbol};
 pub const OBJECT_HEADER_BYTES: usize = 6;
 /// The most source symbols of one object.
 pub const MAX_SOURCE_COUNT: usize = 255;
+/// The symbols from this index on are combinations in any object.
+pub const FIRST_CODED_INDEX: u16 = MAX_SOURCE_COUNT as u16;
 /// Lower indexes are those of an object's first transmission by its origin.
 pub const FIRST_REPAIR_INDEX: u16 = 512;
 /// The field multiplications that the search for wrong symbols may spend per received symbol: about a millisecond.
@@ -22,6 +24,10 @@ const SEARCH_BUDGET: usize = 1_000_000;
 const CREDIT_PER_BYTE: usize = 40_000;
 /// The airtime of a symbol's frame without its data, in bytes.
 const SYMBOL_OVERHEAD_BYTES: usize = 16;
+/// The most field multiplications of one attempt with known bytes: as many as the largest object takes without them.
+const MAX_COLUMN_COST: usize = 1 << 25;
+/// The attempts with known bytes. The first can fail because its equations are dependent.
+const MAX_COLUMN_ATTEMPT_COUNT: usize = 3;
 const MIN_ATTEMPTS_PER_SYMBOL: usize = 2;
 const MAX_ATTEMPTS_PER_SYMBOL: usize = 48;
 
@@ -125,12 +131,69 @@ struct Equation {
     coefficients: Vec<u8>,
 }
 
+/// Some of the source bytes of a proposal (rule D11). The code treats each byte position of a symbol, a *column*, by
+/// itself, so a node needs only as many symbols as its worst column has unknown bytes.
+#[derive(Clone, Debug)]
+pub struct KnownBytes {
+    /// The object.
+    pub id: ObjectId,
+    /// The size of its symbols, above 0.
+    pub symbol_bytes: usize,
+    /// The start of its concatenated source symbols. The bytes after it are unknown.
+    pub sources: Vec<Option<u8>>,
+}
+
+impl KnownBytes {
+    /// Returns whether `symbol` claims to be one of the object's.
+    pub fn is_named_by(&self, symbol: &Symbol) -> bool {
+        (symbol.kind, &symbol.object_tag[..], symbol.data.len())
+            == (ObjectKind::Proposal, &self.id[..2], self.symbol_bytes)
+    }
+
+    fn get_byte(&self, row: usize, column: usize) -> Option<u8> {
+        *self.sources.get(row * self.symbol_bytes + column)?
+    }
+
+    /// Returns the number of symbols that determine the other bytes of `source_count` source symbols. If so many
+    /// would take too long to solve, it is `source_count`.
+    pub fn count_needed_symbols(&self, source_count: usize) -> usize {
+        let count_unknowns = |column| (0..source_count).filter(|&row| self.get_byte(row, column).is_none()).count();
+        let needed_count = (0..self.symbol_bytes).map(count_unknowns).max().unwrap_or(0);
+        if needed_count.pow(3) * self.symbol_bytes <= MAX_COLUMN_COST { needed_count } else { source_count }
+    }
+
+    /// Returns the concatenated sources, if `equations` determine the unknown bytes.
+    fn solve_columns(&self, equations: &[Equation], source_count: usize) -> Option<Vec<u8>> {
+        let mut sources = Vec::from_iter(self.sources.iter().map(|byte| byte.unwrap_or(0)));
+        sources.resize(source_count * self.symbol_bytes, 0);
+        let subtract_sources = |equation: &Equation| {
+            let mut residual = equation.symbol.data.clone();
+            let terms = sources.chunks(self.symbol_bytes).zip(&equation.coefficients);
+            terms.for_each(|(source, &coefficient)| mul_slice_xor(coefficient, source, &mut residual));
+            residual
+        };
+        let residuals: Vec<_> = equations.iter().map(subtract_sources).collect();
+        for column in 0..self.symbol_bytes {
+            let unknown_rows = Vec::from_iter((0..source_count).filter(|&row| self.get_byte(row, column).is_none()));
+            let rows = equations.iter().zip(&residuals).map(|(equation, residual)| {
+                unknown_rows.iter().map(|&row| equation.coefficients[row]).chain([residual[column]]).collect()
+            });
+            for (row, byte) in unknown_rows.iter().zip(solve_equations(rows, unknown_rows.len())?) {
+                sources[row * self.symbol_bytes + column] = byte;
+            }
+        }
+        Some(sources)
+    }
+}
+
 /// The symbols of one object that a node has received so far.
 #[derive(Clone, Debug, Default)]
 pub struct Decoder {
     equations: Vec<Equation>,
     /// The field multiplications that its symbols have earned and its attempts have not spent.
     credit: usize,
+    /// The object's known bytes with the number of symbols that they need, until they prove wrong.
+    known_bytes: Option<(KnownBytes, usize)>,
 }
 
 impl Decoder {
@@ -145,7 +208,15 @@ impl Decoder {
     /// Returns how many more symbols the object with `id` needs at least, if this decoder collects it.
     pub fn count_missing_symbols(&self, id: &ObjectId) -> Option<usize> {
         let first = self.equations.first().filter(|first| first.symbol.object_tag == id[..2])?;
-        Some(usize::from(first.symbol.source_count).saturating_sub(self.equations.len()).max(1))
+        let needed_count = self.known_bytes.as_ref().map_or(first.symbol.source_count.into(), |(_, count)| *count);
+        Some(needed_count.saturating_sub(self.equations.len()).max(1))
+    }
+
+    /// Adds `known_bytes` of the object of which `symbol` is the next, unless they are too few to be worth the work.
+    pub fn set_known_bytes(&mut self, known_bytes: KnownBytes, symbol: &Symbol) {
+        let needed_count = known_bytes.count_needed_symbols(symbol.source_count.into());
+        let is_useful = needed_count < symbol.source_count.into();
+        self.known_bytes = is_useful.then_some((known_bytes, needed_count.max(self.equations.len() + 1)));
     }
 
     /// Returns the number of symbols received from the object's first transmission.
@@ -173,6 +244,24 @@ impl Decoder {
         let attempt_cost = source_count.pow(2) * (source_count + symbol.data.len());
         self.credit = self.credit.saturating_add(CREDIT_PER_BYTE * (SYMBOL_OVERHEAD_BYTES + symbol.data.len()));
         self.equations.push(Equation { sender, coefficients: derive_coefficients(symbol.index, source_count), symbol });
+        let encoder = self.decode_columns().or_else(|| self.search_subsets(attempt_cost, suspects, rng))?;
+        let is_wrong = |equation: &&Equation| equation.sender.is_some() && !encoder.verify_symbol(&equation.symbol);
+        let polluters = self.equations.iter().filter(is_wrong).filter_map(|equation| equation.sender).collect();
+        Some((encoder, polluters))
+    }
+
+    /// Decodes with the known bytes, and drops them after the last attempt.
+    fn decode_columns(&mut self) -> Option<Encoder> {
+        let (known_bytes, needed_count) = self.known_bytes.as_ref()?;
+        let attempt_count = (self.equations.len() + 1).checked_sub(*needed_count).filter(|&count| count > 0)?;
+        let first = &self.equations.first()?.symbol;
+        let sources = known_bytes.solve_columns(&self.equations, first.source_count.into());
+        self.known_bytes.take_if(|_| attempt_count >= MAX_COLUMN_ATTEMPT_COUNT);
+        parse_sources(first, &sources?)
+    }
+
+    fn search_subsets(&mut self, attempt_cost: usize, suspects: &NodeSet, rng: &mut impl Rng) -> Option<Encoder> {
+        let source_count = usize::from(self.equations.first()?.symbol.source_count);
         let spare_count = self.equations.len().checked_sub(source_count)?;
         let subset_count = (source_count + 1).saturating_pow(spare_count as u32).saturating_mul(2) - 1;
         let attempt_count = (SEARCH_BUDGET / attempt_cost.max(1))
@@ -180,10 +269,7 @@ impl Decoder {
             .min(subset_count);
         // An invented object never decodes, and its short symbols must not each cost two attempts.
         self.credit = self.credit.checked_sub(attempt_count * attempt_cost)?;
-        let encoder = (0..attempt_count).find_map(|attempt| self.decode_subset(attempt, suspects, rng))?;
-        let is_wrong = |equation: &&Equation| equation.sender.is_some() && !encoder.verify_symbol(&equation.symbol);
-        let polluters = self.equations.iter().filter(is_wrong).filter_map(|equation| equation.sender).collect();
-        Some((encoder, polluters))
+        (0..attempt_count).find_map(|attempt| self.decode_subset(attempt, suspects, rng))
     }
 
     /// Decodes from the symbols of the first senders in some order. Attempt 0 takes the order of arrival. The others
@@ -206,11 +292,16 @@ impl Decoder {
             rows.map(|equation| [&equation.coefficients[..], &equation.symbol.data].concat()),
             source_count,
         )?;
-        let (length, rest) = sources.split_first_chunk()?;
-        let object = rest.get(OBJECT_HEADER_BYTES - length.len()..)?.get(..u16::from_le_bytes(*length).into())?;
-        Encoder::new(first.kind, object, first.data.len())
-            .filter(|encoder| encoder.is_named_by(first) && encoder.sources == sources)
+        parse_sources(first, &sources)
     }
+}
+
+/// Returns the object in the concatenated `sources`, if its checksum holds and `symbol` names it.
+fn parse_sources(symbol: &Symbol, sources: &[u8]) -> Option<Encoder> {
+    let (length, rest) = sources.split_first_chunk()?;
+    let object = rest.get(OBJECT_HEADER_BYTES - length.len()..)?.get(..u16::from_le_bytes(*length).into())?;
+    Encoder::new(symbol.kind, object, symbol.data.len())
+        .filter(|encoder| encoder.is_named_by(symbol) && encoder.sources == sources)
 }
 
 /// Solves the first independent `rows`. Returns the concatenated sources, if the rank suffices.

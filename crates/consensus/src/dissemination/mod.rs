@@ -4,4 +4,5 @@ mod elimination;
 pub mod erasure;
 pub(crate) mod forwarding;
 pub(crate) mod objects;
+pub(crate) mod overheard;
 pub(crate) mod parity;

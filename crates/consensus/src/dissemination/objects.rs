@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::Rng;
 use slotledger_crypto::{NodeIndex, NodeSet};
 
-use super::erasure::{Decoder, Encoder};
+use super::erasure::{Decoder, Encoder, KnownBytes};
 use crate::wire::{ObjectId, ObjectKind, Symbol};
 
 const MAX_DECODER_COUNT: usize = 24;
@@ -33,6 +33,8 @@ pub struct Dissemination {
     symbol_count: u64,
     /// The current plan's proposal, which no other object displaces.
     pinned_id: Option<ObjectId>,
+    /// What this node knows of the current plan's proposal, until its decoder takes that.
+    known_bytes: Option<KnownBytes>,
 }
 
 impl Dissemination {
@@ -67,6 +69,9 @@ impl Dissemination {
         let index = self.decoders.iter().position(|(decoder, _)| decoder.accepts_symbol(&symbol));
         let index = index.unwrap_or_else(|| self.add_decoder());
         self.decoders[index].1 = self.symbol_count;
+        if let Some(known_bytes) = self.known_bytes.take_if(|known_bytes| known_bytes.is_named_by(&symbol)) {
+            self.decoders[index].0.set_known_bytes(known_bytes, &symbol);
+        }
         let Some((object, polluters)) = self.decoders[index].0.add_symbol(sender, symbol, suspects, rng) else {
             return Delivery::default();
         };
@@ -99,6 +104,11 @@ impl Dissemination {
             self.objects.remove(index);
         }
         object
+    }
+
+    /// Lets the proposal that `known_bytes` name decode from fewer symbols (rule D11).
+    pub fn set_known_bytes(&mut self, known_bytes: Option<KnownBytes>) {
+        self.known_bytes = known_bytes;
     }
 
     /// Keeps the object with `id` until the next call.

@@ -85,8 +85,14 @@ impl Leader {
             if needs_certificate {
                 planner.add_certificate();
             }
+            let rows = proposal.motion.get_rows_mut();
+            let rows = rows.filter(|_| policy.allows_inline_proposal() && self.relies_on_chunks(context));
+            let manifest = rows
+                .zip(encoder.as_ref())
+                .and_then(|(rows, encoder)| self.select_manifest(context, encoder, rows, transfer));
             // A repeated certificate must precede the proposal.
             poll.is_inline = object.len() <= MAX_INLINE_BYTES
+                && manifest.is_none()
                 && !needs_certificate
                 && planner.routes.get_remote_nodes().is_empty()
                 && (context.leadership.is_certified() || context.is_handover())
@@ -103,7 +109,11 @@ impl Leader {
                 let inline = InlineProposal::new(&encode(&proposal), transfer.symbol_bytes, published_votes);
                 planner.add_inline_proposal(InlineProposal { parity, ..inline });
             } else {
-                planner.add_proposal(transfer, poll.source_count);
+                if let Some((manifest, transfer)) = manifest {
+                    planner.add_manifest(manifest);
+                    poll.transfer = transfer;
+                }
+                planner.add_proposal(poll.transfer, poll.source_count);
             }
             self.add_first_pass(context, poll, depot_count, &mut planner);
         }

@@ -90,6 +90,7 @@ impl Leader {
         if step.plan.find_inline_proposal().is_some() || step.plan.has_parity() {
             step.plan.transfer.leader_count += SPARE_SYMBOL_COUNT;
         }
+        step.plan.transfer.leader_count += self.count_spare_symbols(context, &step.plan);
         if self.reach.has_common_loss(context) {
             step.plan.transfer = add_common_loss_margin(step.plan.transfer, plan_bytes, PLAN_FAILURE_RATE);
         }

@@ -20,6 +20,7 @@ use crate::catch_up::state_sync::StateSync;
 use crate::catch_up::trusted_committee::CommitteeTrust;
 use crate::chain::{AttestedBlock, Candidate, Chain};
 use crate::dissemination::objects::Dissemination;
+use crate::dissemination::overheard::OverheardChunks;
 use crate::election::candidacy::Candidacy;
 use crate::election::leadership::Leadership;
 use crate::election::suspicion::Suspicions;
@@ -70,6 +71,7 @@ pub(super) struct GridState {
     /// The unverified certificate of the latest plan that had one.
     pub(super) published_votes: Option<Votes>,
     pub(super) coded_round: Option<CodedRound>,
+    pub(super) overheard: OverheardChunks,
 }
 
 impl GridState {
@@ -91,6 +93,7 @@ impl GridState {
             is_review_deferred: false,
             published_votes: None,
             coded_round: None,
+            overheard: OverheardChunks::default(),
         }
     }
 }

@@ -423,6 +423,15 @@ impl Peers {
         }
     }
 
+    /// Records the reports on a proposal of which the leader has sent only `symbol_count` symbols, until `end` (rule D11).
+    pub fn record_manifest_result(&mut self, symbol_count: usize, end: GridTime) {
+        let lacks_chunks = |node: &NodeIndex| {
+            let progress = self.get_current_report(*node).map(|report| report.progress);
+            matches!(progress, Some(Progress::Incomplete(count)) if 3 * usize::from(count) > symbol_count)
+        };
+        self.channel.record_manifest_failures((0..self.peers.len() as NodeIndex).filter(lacks_chunks).count(), end);
+    }
+
     /// Records which of the online nodes with a window, `expected`, this node received.
     pub fn record_receptions(&mut self, expected: NodeSet, heard: NodeSet) {
         let incomplete_nodes =
