@@ -49,3 +49,7 @@ came only with the next such block. The replay now has a placeholder for the omi
 
 The test of that last step passed without it. A ledger that had started under rule version 4 looked as if each block were the first of version 3,
 so the replay executed every height. It skips them again.
+
+My first placeholder was a reversal of entry 0, and the replay did reverse a depot's first entry if that was a split or a replacement. Seed 29 of a
+random comparison with the ledger showed it; seeds 0 to 299 now agree. The replay also sweeps fewer unregistered cards than the ledger, so it
+rejected a replacement onto the card of a reversed registration, and reported 1 person instead of 6.

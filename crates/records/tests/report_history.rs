@@ -32,6 +32,13 @@ fn create_chain(rule_version: u32) -> Chain<Vec<u8>> {
     Chain::new(Vec::new(), &Genesis::from_parameters(parameters).unwrap())
 }
 
+impl Chain<Vec<u8>> {
+    fn enable_registration(&mut self) {
+        let policy = Update::SetRegistration { is_enabled: Some(true), daily_count: None, max_size: None };
+        self.append_operation(Operation::Update(policy));
+    }
+}
+
 fn open_archive(chain: Chain<Vec<u8>>) -> TestArchive {
     Archive::open(Cursor::new(chain.writer.finish().unwrap())).unwrap()
 }
@@ -355,37 +362,85 @@ fn append_random_event(chain: &mut Chain<Vec<u8>>, random: &mut ChaCha8Rng) {
     chain.submit_proposal(operation, effective_height);
 }
 
-/// Each issue has an item of its own at depot 0, so the reports show the household that it went to.
+/// Appends a supervisor's change of the register, its review, a collection, a deferred date or an [`append_random_event`].
+fn append_random_change(chain: &mut Chain<Vec<u8>>, random: &mut ChaCha8Rng) {
+    let (card, other_card) = (random.random_range(1..6u64), random.random_range(1..6u64));
+    let (size, depot) = (random.random_range(1..5), random.random_range(1..4));
+    let request = match random.random_range(0..14) {
+        0..2 => json!({"kind": "register", "household": card, "size": 2 * size}),
+        2..4 => json!({"kind": "split_household", "household": card, "new_card": other_card, "size": size}),
+        4 => json!({"kind": "merge_household", "household": card, "new_card": other_card, "size": size}),
+        5 => json!({"kind": "merge_household", "household": card, "new_card": other_card}),
+        6 => json!({"kind": "issue", "item": "rice", "quantity": size, "household": card}),
+        7 => {
+            let changes = chain.ledger().iter_provisional_changes(Some(depot)).map(|view| view.change).collect();
+            let create_review =
+                if random.random() { Operation::ConfirmHouseholds } else { Operation::RevokeHouseholds };
+            return chain.submit_proposal(create_review(changes), 0);
+        }
+        _ => return append_random_event(chain, random),
+    };
+    let mut entries = vec![(depot, chain.ledger().resolve_request(&serde_json::from_value(request).unwrap()).unwrap())];
+    if random.random_bool(0.2) {
+        let date = chain.ledger().date().add_days(1).min(parse_date("2025-01-28"));
+        entries.extend((0..3).map(|depot| (depot, EncodedEntry::from_own_date(Some(date)))));
+    }
+    chain.append_entries(entries, true);
+}
+
+/// Returns the number of issues that it has compared. Each has an item of its own at depot 0, so the reports show the
+/// household that it went to.
+fn compare_random_history(
+    mut chain: Chain<Vec<u8>>,
+    seed: u32,
+    append_event: fn(&mut Chain<Vec<u8>>, &mut ChaCha8Rng),
+) -> usize {
+    let mut random = ChaCha8Rng::seed_from_u64(seed.into());
+    let items = ["rice", "beans", "oil", "kerosene", "diesel", "paracetamol"];
+    let (mut expected_sizes, mut expected_away_heights) = (BTreeMap::new(), Vec::new());
+    for item in items {
+        (0..15).for_each(|_| append_event(&mut chain, &mut random));
+        if chain.ledger().get_next_block_date() != chain.ledger().date() {
+            chain.append_request(1, json!({"kind": "receive", "item": "rice", "quantity": 1}));
+        }
+        let mut households = (1..6).map(|card| chain.ledger().get_household(Card::Number(card)));
+        let Some(household) = households.rfind(|household| household.size > 0) else { continue };
+        let issue = json!({"kind": "issue", "item": item, "quantity": 1, "household": household.card});
+        let stock = chain.ledger().get_balances(Some(0));
+        let height = chain.append_request(0, issue).block.height;
+        if chain.ledger().get_balances(Some(0)) != stock {
+            expected_sizes.insert(item.to_owned(), u64::from(household.size));
+            expected_away_heights.extend(household.home_depot.filter(|&depot| depot != 0).map(|_| height));
+        }
+    }
+    let (archive, month) = (open_archive(chain), "2025-01".parse().unwrap());
+    let rows = build_distribution_report(&archive, month, Some(0)).unwrap().rows;
+    let sizes =
+        BTreeMap::from_iter(rows.iter().map(|row| (json!(row)["item"].as_str().unwrap().to_owned(), row.persons)));
+    assert_eq!(sizes, expected_sizes, "seed {seed}");
+    let mut rows = list_exceptions(&archive, month);
+    rows.retain(|row| row.exception == ExceptionKind::AwayFromHome && row.parties.depot == 0);
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.position.height)), expected_away_heights, "seed {seed}");
+    sizes.len()
+}
+
 #[test]
 fn reports_have_the_ledgers_size_and_home_depot_at_every_issue() {
-    let mut issue_count = 0;
-    for seed in 0..60 {
-        let (mut chain, mut random) = (create_chain(1 + seed % RULE_VERSION), ChaCha8Rng::seed_from_u64(seed.into()));
-        let items = ["rice", "beans", "oil", "kerosene", "diesel", "paracetamol"];
-        let (mut expected_sizes, mut expected_away_heights) = (BTreeMap::new(), Vec::new());
-        for item in items {
-            (0..15).for_each(|_| append_random_event(&mut chain, &mut random));
-            let mut households = (1..6).map(|card| chain.ledger().get_household(Card::Number(card)));
-            let Some(household) = households.rfind(|household| household.size > 0) else { continue };
-            let issue = json!({"kind": "issue", "item": item, "quantity": 1, "household": household.card});
-            let stock = chain.ledger().get_balances(Some(0));
-            let height = chain.append_request(0, issue).block.height;
-            if chain.ledger().get_balances(Some(0)) != stock {
-                expected_sizes.insert(item.to_owned(), u64::from(household.size));
-                expected_away_heights.extend(household.home_depot.map(|_| height));
-            }
-        }
-        let (archive, month) = (open_archive(chain), "2025-01".parse().unwrap());
-        let rows = build_distribution_report(&archive, month, Some(0)).unwrap().rows;
-        let sizes =
-            BTreeMap::from_iter(rows.iter().map(|row| (json!(row)["item"].as_str().unwrap().to_owned(), row.persons)));
-        assert_eq!(sizes, expected_sizes, "seed {seed}");
-        let mut rows = list_exceptions(&archive, month);
-        rows.retain(|row| row.exception == ExceptionKind::AwayFromHome);
-        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.position.height)), expected_away_heights, "seed {seed}");
-        issue_count += sizes.len();
-    }
+    let compare_history =
+        |seed| compare_random_history(create_chain(1 + seed % RULE_VERSION), seed, append_random_event);
+    let issue_count: usize = (0..60).map(compare_history).sum();
     assert!(issue_count > 250, "only {issue_count} issues applied");
+}
+
+#[test]
+fn reports_follow_supervisors_changes_and_deferred_dates() {
+    let compare_history = |seed| {
+        let mut chain = create_chain(RULE_VERSION);
+        chain.enable_registration();
+        compare_random_history(chain, seed, append_random_change)
+    };
+    let issue_count: usize = (0..40).map(compare_history).sum();
+    assert!(issue_count > 120, "only {issue_count} issues applied");
 }
 
 #[test]
@@ -476,8 +531,7 @@ fn register_history_skips_the_blocks_without_events() {
 fn card_of_a_reversed_registration_may_later_replace_another() {
     let registrations = (1..=200).map(|card| Registration { card: Card::Number(card), size: 6, home_depot: None });
     let mut chain = Chain::new(Vec::new(), &create_genesis(4, registrations.collect()));
-    let policy = Update::SetRegistration { is_enabled: Some(true), daily_count: None, max_size: None };
-    chain.append_operation(Operation::Update(policy));
+    chain.enable_registration();
     let sequence = chain.apply_request(0, "amina", json!({"kind": "register", "household": 900, "size": 4}));
     chain.apply_request(0, "amina", json!({"kind": "reverse", "target_sequence": sequence}));
     let issue = json!({"kind": "issue", "item": "diesel", "quantity": 1, "recipient": "clinic-1"});

@@ -32,7 +32,8 @@ pub struct RegisterEntry {
 impl RegisterEntry {
     /// Returns an entry without an effect that stands for any other one at `time`, which defers a change of the date.
     pub fn create_placeholder(time: EntryTime, depot: NodeIndex) -> Self {
-        let entry = Entry::Reverse { sequence: 0, reason: None, ignores_later_counts: false };
+        // No entry has that number, so the reversal is rejected.
+        let entry = Entry::Reverse { sequence: u64::MAX, reason: None, ignores_later_counts: false };
         Self { time, depot, entry, authorization: None, target_time: None }
     }
 }
