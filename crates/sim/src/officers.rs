@@ -6,7 +6,7 @@ use rand::Rng;
 use slotledger_core_api::TrustedCommittee;
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
-    AdminError, DepotWeight, EncodedEntry, Ledger, LinkKeyRotation, NewDepot, Operation, Proposal, ProvenKey,
+    AdminError, DepotWeight, EncodedEntry, Ledger, LinkKeyRotation, NewDepot, Operation, Proposal, ProvenKey, Update,
 };
 
 use crate::simulation::{Simulation, create_officer_key};
@@ -22,6 +22,8 @@ pub enum Change {
     AdvanceDate(u16),
     /// Replace this depot's signing key, and then restart its node with the new one.
     ReplaceKey(NodeIndex),
+    /// Let supervisors register households.
+    EnableRegistration,
     /// Suspend this depot.
     Suspend(NodeIndex),
     /// Suspend the depots from the first index to the second, in one operation.
@@ -103,6 +105,9 @@ fn sign_change(simulation: &mut Simulation, ledger: &Ledger, change: Change) -> 
     let mut replacement = None;
     let operation = match change {
         Change::RotateLinkKey => Operation::RotateLinkKey { rotation: seal_key(committee.clone()) },
+        Change::EnableRegistration => {
+            Operation::Update(Update::SetRegistration { is_enabled: Some(true), daily_count: None, max_size: None })
+        }
         Change::SetWeight(depot) => Operation::SetWeight { depot, weight: 2 },
         Change::AdvanceDate(day_count) => Operation::SetDate(ledger.start_date().add_days(day_count)),
         Change::ReplaceKey(depot) => {
