@@ -75,7 +75,10 @@ impl NodeReader<'_> {
                 CardStatus::Suspended => ignored_households.push((registration, "stays suspended")),
                 CardStatus::Merged => ignored_households.push((registration, "stays merged into another")),
                 _ if changed_cards.contains(&household.card) => {
-                    ignored_households.push((registration, "keeps the size that a provisional change gave it"));
+                    ignored_households.push((
+                        registration,
+                        "keeps the size that a provisional change gave it, which officers must review",
+                    ));
                 }
                 _ => other_households.push(registration),
             }

@@ -150,7 +150,7 @@ pub struct EntryRequest {
     pub new_card: Option<Card>,
     /// The number of persons who are registered, or who leave `household`. Without it, a merge moves all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(minimum = 1, maximum = 255)]
+    #[schema(maximum = 255)]
     pub size: Option<u8>,
     /// A part of a signed administrative operation.
     #[serde(default, skip_serializing_if = "Option::is_none")]

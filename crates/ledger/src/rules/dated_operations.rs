@@ -23,7 +23,7 @@ impl Executor<'_> {
         let (catalog, was_register_unset) =
             (self.catalog.clone(), self.describe_setting(&Setting::RegisterRequired).is_none());
         self.check_suspension_order(&proposal)?;
-        self.check_sizes_current(&proposal.operation, proposal.nonce)?;
+        self.check_sizes_current(&proposal)?;
         self.record_confirmations(&proposal);
         let snapshot = is_dated.then(|| self.create_household_snapshot(&proposal.operation));
         let cancelled_proposal = match proposal.operation {
@@ -144,7 +144,7 @@ impl Executor<'_> {
             self.transaction.delete::<AppliedProposal>(id);
             let AppliedProposal { proposal, old_values, cancelled_proposal } = &record;
             // The former size would count the persons again who have left since.
-            if !old_values.is_empty() && self.check_sizes_current(&proposal.operation, proposal.nonce).is_err() {
+            if !old_values.is_empty() && self.check_sizes_current(proposal).is_err() {
                 continue;
             }
             let new_values = Vec::from_iter(old_values.iter().map(|(setting, _)| self.describe_setting(setting)));

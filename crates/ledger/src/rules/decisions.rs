@@ -56,7 +56,7 @@ impl Executor<'_> {
                 return create_error(format!("the ration period of {item} has since ended"));
             }
         }
-        bundle.operations.iter().try_for_each(|operation| self.check_sizes_current(operation, bundle.nonce))?;
+        bundle.operations.iter().try_for_each(|operation| self.check_no_move_confirmed(operation, bundle.nonce))?;
         bundle.verify_labels(&self.catalog).map(drop)
     }
 

@@ -119,7 +119,7 @@ impl Comparison {
         self.approvals.decisions[published.decision_count..].contains(&Some(self.name_subject(operation)))
             || published.labels != Labels::collect([operation], catalog)
             || has_period_ended
-            || !self.model.is_size_current(operation, published.decision_count as u64)
+            || !self.model.is_size_current(operation, published.decision_count as u64, false)
     }
 
     fn approve_publication(&mut self, index: usize, depot: u16) {

@@ -26,13 +26,13 @@ impl Model {
     }
 
     /// `nonce` was the next one when `operation` was proposed.
-    pub fn is_size_current(&self, operation: &Operation, nonce: u64) -> bool {
+    pub fn is_size_current(&self, operation: &Operation, nonce: u64, includes_provisional: bool) -> bool {
         match *operation {
             Operation::RegisterHouseholds(ref lines) => {
-                lines.iter().all(|it| it.size == 0 || !self.has_moved_persons(it.card, nonce))
+                lines.iter().all(|it| it.size == 0 || !self.has_moved_persons(it.card, nonce, includes_provisional))
             }
             Operation::Update(Update::RegisterHouseholds { card, size: Some(1..), .. }) => {
-                !self.has_moved_persons(card, nonce)
+                !self.has_moved_persons(card, nonce, includes_provisional)
             }
             _ => true,
         }
@@ -40,7 +40,7 @@ impl Model {
 
     /// `node_count` is the number of depots before the operation.
     pub fn apply_operation(&mut self, operation: Operation, nonce: u64, node_count: u16) -> Option<()> {
-        require(self.is_size_current(&operation, nonce))?;
+        require(self.is_size_current(&operation, nonce, true))?;
         match operation {
             Operation::SetItem(item) => {
                 let index = usize::from(self.catalog.find_item(&item.code)?);

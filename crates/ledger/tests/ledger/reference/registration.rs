@@ -125,12 +125,13 @@ impl Model {
         used
     }
 
-    /// Returns whether a size for `card` that was proposed before `nonce` was used may count persons who have moved.
-    pub fn has_moved_persons(&self, card: Card, nonce: u64) -> bool {
+    /// Returns whether `card` has a split or merge that was confirmed from `nonce` on, or with `includes_provisional` one
+    /// that is provisional.
+    pub fn has_moved_persons(&self, card: Card, nonce: u64, includes_provisional: bool) -> bool {
         let index = self.find_household(card);
         let mut moves =
             self.changes.iter().filter(|it| it.source.is_some() && [it.source, Some(it.target)].contains(&index));
-        moves.any(|change| change.is_provisional || change.confirming_nonce >= Some(nonce))
+        moves.any(|change| includes_provisional && change.is_provisional || change.confirming_nonce >= Some(nonce))
     }
 
     /// Returns the household in which the persons of the one with `index` lived on `date`.

@@ -304,8 +304,8 @@ fn size_that_was_proposed_before_a_split_does_not_apply() {
                 false => _ = fixture.submit_message(0, &fixture.sign_bundle(&bundle)),
             }
             assert_eq!(fixture.ledger.get_household(1).size, if is_split { 3 } else { 7 }, "{operation}");
-            fixture.apply_operation(fixture.create_resizing(1, 4, None));
-            assert_eq!(fixture.ledger.get_household(1).size, 4);
+            fixture.apply_operation(fixture.create_resizing(1, 2, None));
+            assert_eq!(fixture.ledger.get_household(1).size, 2);
         }
     }
 }
@@ -331,4 +331,29 @@ fn late_issue_to_a_merged_card_charges_the_household_that_has_its_persons() {
     assert_eq!(fixture.list_remaining([7]), [350]);
     fixture.assert_applied(3, create_reverse(sequence));
     assert_eq!(fixture.list_remaining([7]), [450]);
+}
+
+#[test]
+fn size_rises_only_after_the_review_of_those_who_have_left() {
+    let mut fixture = create_fixture();
+    fixture.assert_applied(1, create_split(1, 3, 3));
+    let resizing = fixture.create_resizing(1, 4, None);
+    let error = fixture.submit_operation(serde_json::from_value(resizing.clone()).unwrap()).unwrap_err();
+    assert!(error.contains("confirm or revoke that"), "{error}");
+    let bundle = fixture.create_bundle(json!([{"confirm_households": fixture.list_changes(&[3])}, resizing]));
+    fixture.submit_message(0, &fixture.sign_bundle(&bundle)).unwrap();
+    assert_eq!([1, 3].map(|card| fixture.ledger.get_household(card).size), [4, 3]);
+}
+
+#[test]
+fn split_fails_only_the_size_among_the_operations_of_a_proposal() {
+    let mut fixture = create_fixture();
+    let operations = json!([{"set_register_required": false}, fixture.create_resizing(1, 5, None)]);
+    let bundle = fixture.create_bundle(operations);
+    fixture.assert_applied(1, create_split(1, 3, 3));
+    fixture.submit_message(0, &fixture.sign_bundle(&bundle)).unwrap();
+    assert_eq!(
+        (fixture.ledger.get_admin_view().is_register_required, fixture.ledger.get_household(1).size),
+        (false, 3)
+    );
 }

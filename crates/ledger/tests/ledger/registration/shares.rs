@@ -195,6 +195,9 @@ impl Valley {
                 }
             }
             25 if !self.households.is_empty() => {
+                if self.changes.iter().any(|change| change.source == Some(card)) {
+                    return;
+                }
                 let persons = self.create_persons(1);
                 self.move_persons(&persons, Some(card));
                 let operation = self.fixture.create_resizing(card, self.households[&card].len(), Some(depot));
