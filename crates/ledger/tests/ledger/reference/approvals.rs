@@ -32,7 +32,10 @@ impl Comparison {
     /// Returns a name for what `operation` changes.
     fn name_subject(&self, operation: &Operation) -> String {
         let name_household = |card: Card| {
-            self.model.find_household(card).map_or(card, |index| self.model.households[index].cards[0].0).to_string()
+            // A withdrawn card stands for its former household.
+            let index =
+                self.model.find_household(card).or_else(|| self.model.find_former_holder(card, self.model.date));
+            index.map_or(card, |index| self.model.households[index].cards[0].0).to_string()
         };
         let fields = json!(operation).as_object().unwrap().values().next().unwrap().clone();
         match operation {
