@@ -9,11 +9,12 @@ benchmarks/performance/round_budget.py RUN...
 import argparse
 import bisect
 import csv
+import itertools
 import json
 import re
 import statistics
 import tomllib
-from collections import Counter
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -42,19 +43,23 @@ def read_plans(run_directory: Path) -> list[Plan]:
     return [Plan(int(m[1]), float(m[2]), m[3], json.loads(m[4]), int(m[5])) for m in matches if m]
 
 
-def sum_rounds(plans: list[Plan], from_s: float, until_s: float, faulty_nodes: set[int]) -> Counter[str]:
+def sum_rounds(plans: list[Plan], from_s: float, until_s: float, faulty_nodes: set[int]) -> dict[str, float]:
     """Returns the milliseconds of each duty and the counts of plans, under honest leaders."""
-    sums: Counter[str] = Counter()
-    for plan, next_plan in zip(plans, plans[1:], strict=False):
+    sums: dict[str, float] = defaultdict(float)
+    for plan, next_plan in itertools.pairwise(plans):
         if not from_s <= plan.time_s < until_s or plan.leader in faulty_nodes:
             continue
         duration_ms = 1000 * (next_plan.time_s - plan.time_s)
         owner_ms = duration_ms * OWNER_WINDOW_S / SLOT_S
         prefix = "poll" if plan.has_proposal else "other"
-        sums.update({f"{prefix} {duty}": airtime_us / 1000 for duty, airtime_us in plan.airtime_us.items()})
+        for duty, airtime_us in plan.airtime_us.items():
+            sums[f"{prefix} {duty}"] += airtime_us / 1000
         sums[f"{prefix} idle"] += duration_ms - owner_ms - sum(plan.airtime_us.values()) / 1000
-        sums.update({"owner windows": owner_ms, "round": duration_ms, "polls": plan.has_proposal})
-        sums.update({"other plans, %": 100 * (not plan.has_proposal), "amendments, %": 100 * (plan.kind == "Notarize")})
+        sums["owner windows"] += owner_ms
+        sums["round"] += duration_ms
+        sums["polls"] += plan.has_proposal
+        sums["other plans, %"] += 100 * (not plan.has_proposal)
+        sums["amendments, %"] += 100 * (plan.kind == "Notarize")
     return sums
 
 
@@ -87,17 +92,19 @@ def main() -> None:
     parser.add_argument("run_directories", type=Path, nargs="+")
     parser.add_argument("--from-s", type=float, default=75)
     arguments = parser.parse_args()
-    sums: Counter[str] = Counter()
+    sums: dict[str, float] = defaultdict(float)
     waits = []
     for run_directory in arguments.run_directories:
         plans = read_plans(run_directory)
         faults = tomllib.loads((run_directory / "scenario.toml").read_text()).get("faults", [])
         faulty_nodes = {node for fault in faults if fault["kind"] == "byzantine" for node in fault["nodes"]}
         last_row = (run_directory / "workload.csv").read_text().splitlines()[-1]
-        sums.update(sum_rounds(plans, arguments.from_s, int(last_row.split(",")[0]) / 1000, faulty_nodes))
+        until_s = int(last_row.split(",")[0]) / 1000
+        for name, total in sum_rounds(plans, arguments.from_s, until_s, faulty_nodes).items():
+            sums[name] += total
         waits += list_waits(run_directory, plans, arguments.from_s)
     poll_count = sums.pop("polls")
-    print(f"Per round, of {poll_count}, in ms:")
+    print(f"Per round, of {poll_count:.0f}, in ms:")
     print(" | ".join(f"{name} {total / poll_count:.0f}" for name, total in sorted(sums.items())))
     waits.sort(key=lambda wait: wait["total"])
     slowest_waits = waits[len(waits) * 99 // 100 :]
