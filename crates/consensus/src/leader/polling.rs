@@ -105,7 +105,7 @@ impl Leader {
                 let code = context.chunk_code.filter(|_| !has_laggard && self.allows_parity(context));
                 let parity = code
                     .zip(proposal.motion.get_rows_mut())
-                    .map(|(code, rows)| code.remove_batches(rows, count_proposal_parity(code, timing)));
+                    .map(|(code, rows)| code.remove_batches(rows, count_proposal_parity(context, code)));
                 let inline = InlineProposal::new(&encode(&proposal), transfer.symbol_bytes, published_votes);
                 planner.add_inline_proposal(InlineProposal { parity, ..inline });
             } else {

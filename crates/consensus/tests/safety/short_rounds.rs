@@ -51,11 +51,10 @@ fn a_depot_contends_only_with_a_waiting_entry_and_without_a_grant() {
     script.ensure_lease();
     assert_eq!(collect_chunks(&mut script, other_depots).len(), 0);
     script.submit_issues(&[1]);
-    script.host.skip_time(1_000_000);
 
     let chunks = collect_chunks(&mut script, other_depots);
     assert!(
-        chunks.len() >= 2 && chunks.iter().all(|chunk| *chunk == chunks[0]) && chunks[0][0] == TARGET as u8,
+        chunks.len() == 3 && chunks.iter().all(|chunk| *chunk == chunks[0]) && chunks[0][0] == TARGET as u8,
         "{chunks:?}"
     );
     let pair_key = create_key(LEADER).derive_shared_secret(&create_key(TARGET).public_key(), PAIR_KEY_DOMAIN);
