@@ -22,3 +22,9 @@ leader then stalled commits for up to 227 s.
 took over a minute, and the longest still 284 s.
 
 **Tests.** `*four_members_of_*` in `crates/sim/tests/rejoin.rs`; those of 300 depots, of one member and of the deaf leader are expected failures.
+
+## Elections drew from the whole ring
+
+The nodes that repeat bids, and the candidates of the fallback order, were drawn from all depots. With 4 members of 300, a bid was
+seldom repeated, and an order of 25 candidates held a member one time in three. Both are now drawn from the members.
+Seeds 0 to 7 of the restart at 300 depots took 35 to 93 s before, and one never resumed; now all take under 60 s.

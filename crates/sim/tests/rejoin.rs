@@ -334,14 +334,9 @@ fn four_members_of_a_large_ring_resume_within_a_minute_of_a_power_cut() {
 
 /// Each member owns one slot in 30 s; see `journal/bug-sparse-ring-restart.md`.
 #[test]
-#[should_panic(expected = "known bug: four members of 300 depots restart late")]
 fn four_members_of_300_depots_resume_within_a_minute_of_a_power_cut() {
     let durations_s = Vec::from_iter((0..8).map(|seed| measure_sparse_restart_s(300, seed)));
-    assert!(durations_s.iter().all(Option::is_some), "{durations_s:?}");
-    assert!(
-        durations_s.iter().all(|&duration_s| duration_s < Some(60)),
-        "known bug: four members of 300 depots restart late"
-    );
+    assert!(durations_s.iter().all(|duration_s| duration_s.is_some_and(|it| it < 60)), "{durations_s:?}");
 }
 
 /// The other members keep running; see `journal/bug-sparse-ring-restart.md`.

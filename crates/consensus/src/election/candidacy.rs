@@ -11,7 +11,7 @@ use slotledger_link::{GridTime, LocalTime};
 
 use super::absence::Absence;
 use super::leadership::Leadership;
-use super::lottery::{BID_SLOTS, Bids, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS, is_ticket_low, list_bid_windows};
+use super::lottery::{BID_SLOTS, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS, is_ticket_low, list_bid_windows, select_member};
 use super::vacancy::{FIRST_PLAN_SLOTS, HEAD_START_SLOTS, Vacancy, VacancyCause};
 use crate::signer::Signer;
 use crate::statement::get_ticket_message;
@@ -186,12 +186,12 @@ impl Candidacy {
         is_ticket_low(&ticket, member_count).then_some(Bid { candidate: self.index, draw, ticket })
     }
 
-    /// Returns this node's frames in `slot` of `lottery`: at first its `own_bid`, and then the lowest of `bids`.
+    /// Returns this node's frames in `slot` of `lottery`: at first its `own_bid`, and then the lowest that it has heard.
     pub fn list_bid_frames(
         &self,
         lottery: Lottery,
         own_bid: Option<Bid>,
-        bids: &Bids,
+        leadership: &Leadership,
         slot: Slot,
         timing: &Timing,
         rng: &mut impl Rng,
@@ -201,8 +201,13 @@ impl Candidacy {
             let window_count = usize::from(rng.random_bool(0.8));
             (own_bid, windows.choose_multiple(rng, window_count))
         } else {
-            let bid = bids.find_lowest(lottery.draw).filter(|_| slot < lottery.start + LOTTERY_SLOTS);
-            (bid.copied(), windows.filter(|(_, sender)| *sender == self.index).collect())
+            let bid = leadership.bids().find_lowest(lottery.draw).filter(|_| slot < lottery.start + LOTTERY_SLOTS);
+            (
+                bid.copied(),
+                windows
+                    .filter(|&(_, number)| select_member(leadership.members(), number.into()) == self.index)
+                    .collect(),
+            )
         };
         windows.into_iter().filter_map(|(time, _)| Some((time, bid?))).collect()
     }

@@ -6,7 +6,7 @@
 use slotledger_core_api::Options;
 use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 
-use super::lottery::{PERIOD_SLOTS, hash_to_number};
+use super::lottery::{PERIOD_SLOTS, hash_to_number, select_member};
 use crate::timing::Slot;
 
 /// Each epoch has its own order. It is longer than a useless term, so that a leader cannot choose its successor by the
@@ -72,15 +72,15 @@ impl FallbackOrder {
     }
 
     /// Returns whether `candidate` is so early in the order of `slot` that the others may have followed it.
-    pub fn may_lead(&self, candidate: NodeIndex, slot: Slot, node_count: usize) -> bool {
-        self.find_turn(candidate, slot, 0, node_count).is_some_and(|(rank, _)| rank <= 1)
+    pub fn may_lead(&self, candidate: NodeIndex, slot: Slot, members: &NodeSet) -> bool {
+        self.find_turn(candidate, slot, 0, members).is_some_and(|(rank, _)| rank <= 1)
     }
 
     /// Returns the node at `index` in the order of the epoch of `slot`.
-    pub fn get_candidate(&self, slot: Slot, index: Slot, node_count: usize) -> NodeIndex {
+    pub fn get_candidate(&self, slot: Slot, index: Slot, members: &NodeSet) -> NodeIndex {
         let number =
             hash_to_number(&[&self.key[..], &(slot / EPOCH_SLOTS).to_le_bytes(), &index.to_le_bytes()].concat());
-        (number as usize % node_count) as NodeIndex
+        select_member(members, number as usize)
     }
 
     /// Returns how many candidates precede `candidate` in the epoch of `slot`, and from when it may fill a vacancy that
@@ -90,11 +90,11 @@ impl FallbackOrder {
         candidate: NodeIndex,
         slot: Slot,
         vacancy_start: Slot,
-        node_count: usize,
+        members: &NodeSet,
     ) -> Option<(Slot, Slot)> {
         let epoch = slot / EPOCH_SLOTS;
         let former_leaders = if self.former_leaders.0 == epoch { self.former_leaders.1 } else { NodeSet::new() };
-        let get_candidate = |index| self.get_candidate(slot, index, node_count);
+        let get_candidate = |index| self.get_candidate(slot, index, members);
         let mut candidates =
             (0..EPOCH_SLOTS / PERIOD_SLOTS).map(get_candidate).filter(|&node| !former_leaders.contains(node));
         let rank = candidates.position(|node| node == candidate)? as Slot;
@@ -107,7 +107,7 @@ mod tests {
     use super::*;
 
     fn find_first_candidate(order: &FallbackOrder, slot: Slot) -> NodeIndex {
-        (0..150).find(|&node| order.find_turn(node, slot, slot, 150) == Some((0, slot))).unwrap()
+        (0..150).find(|&node| order.find_turn(node, slot, slot, &NodeSet::full(150)) == Some((0, slot))).unwrap()
     }
 
     #[test]
@@ -116,8 +116,14 @@ mod tests {
         let candidate = find_first_candidate(&order, 600);
         assert!((600..900).all(|slot| find_first_candidate(&order, slot) == candidate));
         order.record_term(candidate, 600);
-        assert_eq!(order.find_turn(candidate, 700, 700, 150), None);
+        assert_eq!(order.find_turn(candidate, 700, 700, &NodeSet::full(150)), None);
         assert_ne!(find_first_candidate(&order, 700), candidate);
+    }
+
+    #[test]
+    fn only_members_are_candidates() {
+        let (order, members) = (FallbackOrder::new(0), NodeSet::from_iter([7, 100, 299]));
+        assert_eq!(NodeSet::from_iter((0..25).map(|index| order.get_candidate(600, index, &members))), members);
     }
 
     #[test]

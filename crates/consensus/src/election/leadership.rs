@@ -47,6 +47,7 @@ pub struct Leadership {
     /// The last term in which this node, as the standby, has started a second trial.
     retried_term: Option<u32>,
     fallback: FallbackOrder,
+    members: NodeSet,
     roster: Roster,
     /// The slot from which every term has been a coordinator's, and has ended early.
     dispute_start: Slot,
@@ -82,6 +83,7 @@ impl Leadership {
             extension_slots: 0,
             retried_term: None,
             fallback: FallbackOrder::new(now.slot()),
+            members: NodeSet::full(timing.node_count()),
             roster: Roster::default(),
             dispute_start: now.slot(),
             starvation_term_count: 0,
@@ -114,6 +116,16 @@ impl Leadership {
         self.fallback.update_key(key_height, load_key);
     }
 
+    /// Returns the nodes that may lead.
+    pub fn members(&self) -> &NodeSet {
+        &self.members
+    }
+
+    /// Sets the nodes that may lead.
+    pub fn set_members(&mut self, members: NodeSet) {
+        self.members = members;
+    }
+
     /// Returns this node's view of the coordinators.
     pub fn roster(&self) -> &Roster {
         &self.roster
@@ -128,8 +140,7 @@ impl Leadership {
     fn find_guest(&self) -> Option<NodeIndex> {
         let tenure = self.tenure().filter(|tenure| self.roster.contains(tenure.leader))?;
         let is_due = tenure.start > self.dispute_start + self.timing.get_guest_interval_slots();
-        let mut candidates =
-            (0..8).map(|index| self.fallback.get_candidate(tenure.start, index, self.timing.node_count()));
+        let mut candidates = (0..8).map(|index| self.fallback.get_candidate(tenure.start, index, &self.members));
         candidates.find(|&node| is_due && !self.roster.contains(node))
     }
 
@@ -172,7 +183,7 @@ impl Leadership {
 
     /// Returns the rank of `candidate` in the fallback order of `slot`, and the slot from which it may start.
     pub fn find_turn(&self, candidate: NodeIndex, slot: Slot) -> Option<(Slot, Slot)> {
-        self.fallback.find_turn(candidate, slot, self.vacancy?.get_open_slot(), self.timing.node_count())
+        self.fallback.find_turn(candidate, slot, self.vacancy?.get_open_slot(), &self.members)
     }
 
     /// Returns the lease or trial that this node follows or last followed.
@@ -627,7 +638,7 @@ impl Leadership {
         } else {
             is_open
                 && (!self.is_ordered(tenure.start)
-                    || self.fallback.may_lead(tenure.leader, tenure.start, self.timing.node_count()))
+                    || self.fallback.may_lead(tenure.leader, tenure.start, &self.members))
         };
         if !is_known
             && (is_in_turn || endorsed_lease.is_some())

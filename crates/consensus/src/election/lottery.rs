@@ -3,7 +3,7 @@
 //! Nodes with low tickets bid in the first slots. In the last slots, other nodes repeat the lowest bid that they have
 //! heard. So a winner knows that it was heard, and competing plans, whose collisions nobody can sense, are rare.
 
-use slotledger_crypto::{NodeIndex, Signature};
+use slotledger_crypto::{NodeIndex, NodeSet, Signature};
 use slotledger_link::GridTime;
 
 use crate::timing::{Slot, Timing};
@@ -31,6 +31,11 @@ pub(crate) fn hash_to_number(bytes: &[u8]) -> u32 {
     u32::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
+/// Returns the one of `members` that `number` selects. Most of a ring may be suspended.
+pub(crate) fn select_member(members: &NodeSet, number: usize) -> NodeIndex {
+    members.iter().nth(number % members.len().max(1)).unwrap_or_default()
+}
+
 /// Returns the value of `ticket`. The lowest wins.
 pub fn rank_ticket(ticket: &Signature) -> u32 {
     hash_to_number(&ticket.0)
@@ -41,7 +46,8 @@ pub fn is_ticket_low(ticket: &Signature, member_count: usize) -> bool {
     u64::from(rank_ticket(ticket)) * (member_count as u64) < BIDDER_COUNT << u32::BITS
 }
 
-/// Returns the windows of a lottery in `slot`, each with the node that repeats the lowest bid there in the last slots.
+/// Returns the windows of a lottery in `slot`, each with the number that selects the member that repeats the lowest
+/// bid there in the last slots.
 pub fn list_bid_windows(timing: &Timing, slot: Slot) -> impl Iterator<Item = (GridTime, NodeIndex)> {
     let first_start = GridTime::of_slot(slot) + timing.get_owner_window_us();
     (0..timing.count_lent_windows(BID_BYTES) as i64).map(move |index| {

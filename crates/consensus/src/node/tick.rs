@@ -105,6 +105,7 @@ impl Node {
 
     /// Does this node's part in the succession in `slot`, which is about to start.
     fn run_election(&mut self, slot: Slot) {
+        self.grid.leadership.set_members(self.chain.ledger().committee().members());
         self.review_coordinators(slot);
         self.candidacy.record_airtime(self.counters.transmitted_us, self.now);
         self.grid.leadership.update(slot);
@@ -131,8 +132,10 @@ impl Node {
     fn transmit_bids(&mut self, vacancy: &Vacancy, lottery: Lottery, slot: Slot) {
         let member_count = self.chain.ledger().committee().members().len();
         let own_bid = self.candidacy.find_own_bid(lottery.draw, member_count).filter(|_| self.may_stand(vacancy, slot));
-        let bids = self.grid.leadership.bids();
-        for (time, bid) in self.candidacy.list_bid_frames(lottery, own_bid, bids, slot, &self.timing, &mut self.rng) {
+        let leadership = &self.grid.leadership;
+        for (time, bid) in
+            self.candidacy.list_bid_frames(lottery, own_bid, leadership, slot, &self.timing, &mut self.rng)
+        {
             self.transmit_payload(time, self.link.seal_lent(time, &Frame::Bid(bid).to_bytes()));
         }
     }
