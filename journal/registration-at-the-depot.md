@@ -54,4 +54,4 @@ A correction of the date does not take back a dated `undo-depots` that undid cha
 | First scan to **Hand over** in Chromium, four real nodes, with one refused size on the way | 3.8 to 7.8 s in 8 runs |
 | Registration to the commit of its issue, 150 simulated depots, of which 49 register 28-character cards as fast as they can | At most 30.3, 31.8, 27.3, 28.5 and 25.0 s (seeds 1 and 72001 to 72004; 5 or 6 households each) |
 | The same 49 without a daily limit | The card quota stops them after 86,666 changes. The snapshot grows by 6.7 MB, and an honest depot still registers 900 households. |
-| Property test, seeds 5000 to 5199 | 49,819 issues, 4,128 splits, 5,427 merges and 10,769 reversals; no share twice, and none lost in 1,540 complete periods. With half the carry-over it fails at once. |
+| Property test, seeds 5000 to 5199 | 49,214 issues, 4,102 splits, 5,439 merges and 10,801 reversals; no share twice, and none lost in 1,549 complete periods. With half the carry-over it fails at once. |
