@@ -44,6 +44,27 @@ fn entries_meet_the_deadline_when_30_paused_nodes_resume() {
     }
 }
 
+/// Twelve nodes are off for 90 s, and another twelve fail when they return.
+#[test]
+fn returning_depots_catch_up_in_half_of_their_absence_and_then_commit_in_time() {
+    const RETURN_S: i64 = 160;
+    let (nodes, later_nodes) = (Vec::from_iter(0..12), Vec::from_iter(12..24));
+    for seed in 1..=2 {
+        let faults = [(&nodes, 70), (&later_nodes, RETURN_S)]
+            .map(|(nodes, at_s)| create_fault(FaultKind::Crash, nodes, at_s, at_s + 90));
+        let mut scenario = create_peak_scenario(faults.into(), TrafficShape::COUNTER, 230, seed);
+        scenario.workload.retain(|row| row.depot >= 24 || row.depot < 12 && row.time_us > RETURN_S * SECOND_US);
+        let record = play_scenario(&scenario, seed);
+        let recovery_s = Figures::compute(&scenario, &record, &Selection::default()).recovery_s[0];
+        assert!(recovery_s.is_some_and(|recovery_s| recovery_s <= 45.0), "seed {seed}: {recovery_s:?} s");
+        let entries = scenario.workload.iter().zip(&record.entries).filter(|(row, _)| nodes.contains(&row.depot));
+        let waits_us =
+            entries.map(|(_, entry)| entry.commit_us.expect("every row commits") - entry.accepted_us.unwrap());
+        let max_wait_s = to_seconds(waits_us.max().expect("the returning depots have rows"));
+        assert!(max_wait_s <= 20.0, "seed {seed}: {max_wait_s} s");
+    }
+}
+
 /// Returns a crash for each second in which fewer than 49 nodes are off or within their time to catch up.
 /// Every third node never fails.
 fn create_restarts(seed: u64) -> Vec<Fault> {

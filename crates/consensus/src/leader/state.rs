@@ -73,6 +73,8 @@ pub(crate) struct Leader {
     pub(super) refusal_count: u8,
     /// Whether the laggards wait for this round's certificate.
     pub(super) is_service_deferred: bool,
+    /// The number of rounds in a row that have served no far laggard, because of a rotation's backlog.
+    pub(super) skipped_service_count: u8,
     /// Whether the latest proposal went out early to renew the lease.
     pub(super) was_renewal_due: bool,
     /// The last slot in which an open window brought an unscheduled batch or a vote that was needed.
@@ -110,6 +112,7 @@ impl Leader {
             airtime_us: 0,
             refusal_count: 0,
             is_service_deferred: false,
+            skipped_service_count: 0,
             was_renewal_due: false,
             open_slot: None,
             open_senders: NodeSet::new(),

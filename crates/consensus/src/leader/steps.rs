@@ -160,7 +160,9 @@ impl Leader {
         if lacks_quorum && self.pass_count > 0 && context.leadership.is_certified() {
             planner.add_certificate();
         }
-        if context.is_rotation_committed() && !self.is_polling && self.pass_count == 0 {
+        // Once a quorum has voted on a later block, the nodes without the rotation can no longer read the plans.
+        let has_later_block = context.ballot.is_some_and(|ballot| ballot.get_new_block().is_some());
+        if context.is_rotation_committed() && !has_later_block && !self.is_polling && self.pass_count == 0 {
             self.add_rotation_repair(context, &mut planner);
         } else if !is_renewal_due
             && (self.is_polling || may_serve && (self.pass_count == 0 || self.is_service_deferred))
