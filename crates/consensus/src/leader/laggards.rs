@@ -152,9 +152,9 @@ impl Laggards {
     }
 }
 
-/// Returns the rank of the far laggard `node`. First come those that were near at first, whose depots may have accepted
-/// entries. Each of the others is due when the ledger has grown by as many blocks as it lacked.
+/// Returns the rank of the far laggard `node`. First come those whose depots may await entries. Each of the others is due
+/// when the ledger has grown by as many blocks as it lacked.
 fn get_due_rank(context: &Context, node: NodeIndex) -> (bool, u64) {
-    let get_rank = |(height, lag_blocks)| (lag_blocks > NEAR_LAG_BLOCKS, height + lag_blocks);
-    context.peers[node].progress.first_lag().map_or((true, u64::MAX), get_rank)
+    let due_height = context.peers[node].progress.first_lag().map_or(u64::MAX, |(height, lag)| height + lag);
+    (!context.peers.may_await_entries(node, NEAR_LAG_BLOCKS), due_height)
 }

@@ -315,6 +315,19 @@ impl Peers {
         }
     }
 
+    /// Records that the block at `height` has rotated the link key.
+    pub fn record_rotation(&mut self, height: u64) {
+        self.rounds.record_rotation(height);
+    }
+
+    /// Returns whether the laggard `node` has probably accepted entries that it awaits: its lag began with at most
+    /// `max_lag_blocks`, or with a rotation, after which it could not report until it had the key (rule S12).
+    pub fn may_await_entries(&self, node: NodeIndex, max_lag_blocks: u64) -> bool {
+        self[node].progress.first_lag().is_some_and(|(height, lag_blocks)| {
+            lag_blocks <= max_lag_blocks || self.rounds.is_before_rotation(height - lag_blocks)
+        })
+    }
+
     /// Starts to judge a new leader.
     pub fn start_term(&mut self) {
         for peer in &mut self.peers {

@@ -224,3 +224,13 @@ fn far_laggard_gets_no_second_grant_for_the_batch_in_the_latest_proposal() {
         assert_eq!(peers.estimate_request_bytes(0), expected_bytes);
     }
 }
+
+#[test]
+fn laggard_may_await_entries_if_its_lag_began_small_or_with_a_rotation() {
+    let mut peers = Peers::new(GridTime(0));
+    [16, 21].into_iter().for_each(|height| peers.record_rotation(height));
+    for (node, (height, is_expected)) in (0..).zip([(28, true), (15, true), (20, true), (16, false), (5, false)]) {
+        peers.record_report(node, Report { progress: Progress::Behind(height), ..Report::default() }, 30, START, true);
+        assert_eq!(peers.may_await_entries(node, 3), is_expected, "height {height}");
+    }
+}
