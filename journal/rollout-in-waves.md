@@ -18,6 +18,13 @@ The wave needs the new quorum plus a quarter of the new f: 112 of 150. At the ba
 a valley that had 19 spare members a minute before. No threshold stops hostile depots from reporting ready and then falling silent,
 short of waiting for all, which lets one of them block the wave. That stall is a documented limit, and was not simulated.
 
+Reports first outlasted a restart. After a power cut, more than f old ones and more than f new ones could together list enough depots,
+although those never ran at the same time. The ledger's test shows that entry. On real processes with 4 members, the old reports still listed depots that were
+off, but no wave entered in 8 runs, because the new reports came in one block. A boot entry now deletes its depot's report.
+
+A joining node with a lost disk stays lost, because only its boot entry could clear that. In two runs on real processes, a wave that needed it waited
+until officers acted: 90 s before `remove-depot` of three others, and 70 s before `replace-key`. Its status now names that remedy.
+
 A joining depot is a weight of 65,535 in the committee, so the committee's hash, its proofs and the link layer carry it without a new field.
 
 ## New nodes disturbed the running ledger

@@ -13,7 +13,7 @@ use crate::fixture::{
     wait_until_ready,
 };
 
-/// Depots 4 to 9. The last is never installed.
+/// Depots 4 to 9. The last loses its data directory while it is joining, and is then stopped for good.
 const NAMES: [&str; 6] = ["Ford", "Mill", "Quarry", "Ridge", "Weir", "Wharf"];
 
 impl TestCluster {
@@ -45,19 +45,25 @@ fn wave_enters_once_enough_of_its_nodes_run() {
     let change = [&["add-depots", "--link-keys", "wave.json"], &key_files.each_ref().map(String::as_str)[..]].concat();
     let id = cluster.publish_change(0, "addition", &change);
     [1, 2].into_iter().for_each(|officer| _ = expect_success(cluster.approve_proposal(officer, &id)));
-    NAMES[..5].iter().for_each(|name| assert!(cluster.install_depot(name).contains(&format!("name           {name}"))));
+    NAMES.iter().for_each(|name| assert!(cluster.install_depot(name).contains(&format!("name           {name}"))));
 
-    // The quorum of 10 depots is 7, so two further nodes change nothing.
+    // The quorum of 10 depots is 7, so two further nodes change nothing. A node with a lost disk is not ready.
+    fs::remove_dir_all(cluster.get_path("Wharf/data")).unwrap();
+    let (lost_process, lost_client) = cluster.start_depot("Wharf");
     let early_nodes = [0, 1].map(|index| cluster.start_depot(NAMES[index]));
     let get_wave = || cluster.get_client(0).get_admin_view().unwrap().content.wave;
     wait_until("six depots are ready", || get_wave().filter(|wave| wave.ready_depots.len() == 6));
     wait_until("a node is joining", || early_nodes[0].1.get_status().ok().filter(|it| json!(it)["state"] == "joining"));
+    let lost_status =
+        wait_until("Wharf is joining", || lost_client.get_status().ok().filter(|it| json!(it)["state"] == "joining"));
+    assert!(lost_status.explanation.contains("replace-key"), "{}", lost_status.explanation);
     let status = expect_success(cluster.run_command_line(0, "admin status"));
     assert!(status.contains("joining and not ready: Quarry, Ridge, Weir, Wharf"), "{status}");
     let receipt = json!({"kind": "receive", "item": "rice", "quantity": 5});
     assert!(cluster.commit_entry(0, "before", &receipt).is_applied());
     assert_eq!(cluster.get_client(0).get_status().unwrap().quorum, 3);
 
+    drop(lost_process);
     let deciding_node = cluster.start_depot(NAMES[2]);
     for (index, (_, client)) in early_nodes.iter().chain([&deciding_node]).enumerate() {
         wait_until_ready(client);

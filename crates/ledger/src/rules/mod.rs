@@ -353,8 +353,11 @@ impl<'a> Executor<'a> {
                 self.record_restart();
                 Ok(())
             }
-            Entry::Boot { .. }
-            | Entry::Calendar { .. }
+            Entry::Boot { .. } => {
+                self.delete_own_readiness_report();
+                Ok(())
+            }
+            Entry::Calendar { .. }
             | Entry::CorrectedCalendar { .. }
             | Entry::DateAbstention
             | Entry::ElapsedDay { .. } => Ok(()),

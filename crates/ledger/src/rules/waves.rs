@@ -37,6 +37,13 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// After a power cut, outdated reports would add the depots that are still off to those of the new reports.
+    pub(super) fn delete_own_readiness_report(&mut self) {
+        if self.transaction.get::<ReadinessReport>(self.depot).is_some() {
+            self.transaction.delete::<ReadinessReport>(self.depot);
+        }
+    }
+
     pub(super) fn delete_readiness_reports(&mut self) {
         let reporters = Vec::from_iter(self.scan_readiness_reports().map(|(depot, _)| depot));
         reporters.into_iter().for_each(|depot| self.transaction.delete::<ReadinessReport>(depot));

@@ -75,6 +75,24 @@ fn wave_enters_at_once_when_more_than_f_members_find_enough_depots_ready() {
     fixture.assert_applied(24, create_issue(1, 5));
 }
 
+/// Depot 7 runs only before a power cut, and depot 8 only after it, so the required 7 depots never run together.
+#[test]
+fn report_from_before_a_restart_admits_no_wave() {
+    let mut fixture = Fixture::new();
+    fixture.add_depots(7..10);
+    let commit_reports = |fixture: &mut Fixture, reporters: Range<u16>, joining_depot: u16| {
+        let ready_depots = NodeSet::from_iter((0..5).chain([joining_depot]));
+        let create_report =
+            |depot| (depot, fixture.ledger.create_readiness_report(depot, ready_depots).unwrap().decode());
+        fixture.commit_entries(Vec::from_iter(reporters.map(create_report)));
+    };
+    commit_reports(&mut fixture, 0..7, 7);
+    fixture.commit_entries(Vec::from_iter((0..5).map(|depot| (depot, Entry::Boot { boot_id: 1 }))));
+    commit_reports(&mut fixture, 0..3, 8);
+    let wave = fixture.ledger.get_wave().expect("the wave has entered");
+    assert_eq!((wave.ready_depots, wave.required_count), (NodeSet::from_iter((0..5).chain([8])), 7));
+}
+
 #[test]
 fn officers_change_a_wave_and_the_members_report_again() {
     let mut fixture = Fixture::new();
