@@ -31,8 +31,10 @@ pub struct ActivePlan {
     /// How many of the first of them had no final frame at their early lead time.
     deferred_count: usize,
     heard_nodes: NodeSet,
-    /// The nodes that were heard with a symbol of the proposal.
+    /// The nodes that were heard with a symbol of the plan or its proposal.
     symbol_senders: NodeSet,
+    /// The time from which this node has known the windows.
+    min_start: GridTime,
     /// The nodes of the backbone that have passed on reports.
     backbone_senders: NodeSet,
     /// The nodes whose reports each backbone has passed on.
@@ -103,6 +105,7 @@ impl ActivePlan {
             deferred_count: 0,
             heard_nodes: NodeSet::new(),
             symbol_senders: NodeSet::new(),
+            min_start,
             backbone_senders: NodeSet::new(),
             relayed_nodes: Default::default(),
             forwarder: find_last_window(&own_windows, &[Duty::Forward]).map(|_| Forwarder::default()),
@@ -226,7 +229,7 @@ impl ActivePlan {
     /// Records `frame` in `window`.
     pub fn record_frame(&mut self, window: &Window, frame: &Frame) {
         self.heard_nodes.insert(window.sender);
-        if let (Duty::Proposal(_), Frame::Symbol(_)) = (window.duty, frame) {
+        if matches!((window.duty, frame), (Duty::Proposal(_) | Duty::Plan(None), Frame::Symbol(_))) {
             self.symbol_senders.insert(window.sender);
         }
     }
@@ -305,7 +308,10 @@ impl ActivePlan {
             peers.record_silence(schedule, signers);
         }
         let is_due = |duty| matches!(duty, Duty::Vote | Duty::Status { is_optional: false });
-        let min_slot = next_start.slot().saturating_sub(timing.get_entry_timeout_slots());
+        // Over a dead link, only each round's certificate shows that a node runs.
+        let round_slots = next_start.slot().saturating_sub(peers.rounds().get_start(1).slot());
+        let max_age_slots = round_slots.clamp(timing.get_entry_timeout_slots(), timing.get_short_term_slots());
+        let min_slot = next_start.slot().saturating_sub(max_age_slots);
         let expected = peers.filter_nodes(schedule.get_senders(is_due), |peer| peer.link.active_slot() >= min_slot);
         // A plan that most nodes have missed says nothing about single links.
         if 4 * self.heard_nodes.len() > expected.len() {
@@ -313,9 +319,7 @@ impl ActivePlan {
             if schedule.plan.find_inline_proposal().is_some_and(|inline| inline.parity.is_some()) {
                 peers.record_parity_result(self.heard_nodes, schedule.start);
             }
-            if schedule.plan.has_proposal() {
-                peers.record_relay_results(schedule, self.symbol_senders);
-            }
+            peers.record_relay_results(schedule, self.min_start, self.symbol_senders);
         }
         if schedule.plan.find_manifest().is_some() {
             let is_symbol = |window: &&Window| matches!(window.duty, Duty::Proposal(_));

@@ -214,6 +214,12 @@ fn every_entry_commits_under_false_gateways_on_a_ridge() {
     }
 }
 
+/// With the silent nodes, the quorum needs votes from the side valleys.
+#[test]
+fn every_entry_commits_beside_two_side_valleys() {
+    assert_eq!(list_failures("ridge", |scenario| scenario.medium.side_valley_count = 2, SEED).first(), None);
+}
+
 #[test]
 fn every_entry_commits_under_false_neighbor_lists_on_a_ridge() {
     let failures = list_failures("ridge", |scenario| set_strategy(scenario, Strategy::FalseNeighbors), SEED);

@@ -94,9 +94,8 @@ impl Leader {
             poll.is_inline = object.len() <= MAX_INLINE_BYTES
                 && manifest.is_none()
                 && !needs_certificate
-                && planner.routes.get_remote_nodes().is_empty()
                 && (context.leadership.is_certified() || context.is_handover())
-                && self.reach.is_clean(context)
+                && self.reach.is_steady(context)
                 && policy.allows_inline_proposal();
             if poll.is_inline {
                 // A laggard may lack the published certificate and the chunks.
@@ -135,7 +134,7 @@ impl Leader {
                 if self.reach.has_common_loss(context) { PLAN_FAILURE_RATE } else { PROPOSAL_FAILURE_RATE };
             transfer = add_common_loss_margin(transfer, object_bytes, failure_rate);
         }
-        let coverage = Coverage::new(context, context.get_followers(), backbones, &mut self.rng);
+        let coverage = Coverage::new(context, &self.reach, context.get_followers(), backbones, &mut self.rng);
         let source_count = (OBJECT_HEADER_BYTES + object_bytes).div_ceil(transfer.symbol_bytes.into());
         (coverage.as_ref().map_or(transfer, |coverage| coverage.size_transfer(transfer, source_count)), coverage)
     }

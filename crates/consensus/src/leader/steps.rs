@@ -3,7 +3,7 @@
 use slotledger_core_api::StepKind;
 use slotledger_crypto::{Aggregate, Signature};
 
-use super::backbone::size_plan_sections;
+use super::backbone::{remove_idle_backbones, size_plan_sections};
 use super::context::Context;
 use super::coverage::{Coverage, find_audience};
 use super::idle::{get_renewal_slots, list_pauses_us};
@@ -98,7 +98,7 @@ impl Leader {
         if let Some(coverage) = coverage.filter(|_| !is_crucial) {
             step.plan.transfer = coverage.size_transfer(step.plan.transfer, source_count);
         }
-        size_plan_sections(&mut step.plan, source_count);
+        size_plan_sections(context, &mut step.plan, source_count);
         step
     }
 
@@ -108,20 +108,22 @@ impl Leader {
         let is_repeated = context.ballot.is_some_and(|ballot| ballot.get_new_block().is_some());
         let is_private =
             plan.claim.is_none() && (plan.certificate.is_none() || is_repeated && !self.is_expiry_near(context));
-        let audience = find_audience(plan).filter(|_| is_private).unwrap_or(context.get_followers());
+        let audience = find_audience(plan).filter(|_| is_private);
+        if audience.is_some() && plan.certificate.is_none() {
+            remove_idle_backbones(plan);
+        }
+        let audience = audience.unwrap_or(context.get_followers());
         let incomplete_nodes = context.filter_by_progress(|progress| matches!(progress, Progress::Incomplete(_)));
         let deficit_count = std::mem::take(&mut self.deficit_count);
-        let coverage = self
-            .coverage
-            .take()
-            .or_else(|| Coverage::new(context, audience.union(&incomplete_nodes), &plan.backbones, &mut self.rng))?;
+        let coverage = self.coverage.take().or_else(|| {
+            Coverage::new(context, &self.reach, audience.union(&incomplete_nodes), &plan.backbones, &mut self.rng)
+        })?;
         plan.relays = coverage.relays.clone();
         for section in &mut plan.sections {
             if let Section::Repair(transfer) = section
                 && deficit_count > 0
             {
-                transfer.relay_count =
-                    transfer.relay_count.min(coverage.size_transfer(*transfer, deficit_count).relay_count);
+                transfer.relay_count = coverage.count_repair_symbols(transfer, deficit_count);
             }
         }
         Some(coverage)
@@ -195,9 +197,12 @@ impl Leader {
         if let Some(voters) = voters {
             self.add_retry(context, voters, &copies.unwrap_or_default(), &mut planner);
         }
-        let asks_again =
-            self.pass_count == 0 && self.proposal_slot.is_some() && parent.is_some() && self.reach.is_degraded()
-                || self.reach.has_common_loss(context) && !planner.is_empty() && self.collector.pass_count() < 3;
+        let asks_again = self.pass_count == 0
+            && self.proposal_slot.is_some()
+            && parent.is_some()
+            && self.reach.is_degraded()
+            && !self.reach.is_steady(context)
+            || self.reach.has_common_loss(context) && !planner.is_empty() && self.collector.pass_count() < 3;
         if voters.is_some() || asks_again {
             self.add_missing_reports(context, voters.unwrap_or_default(), &mut planner);
         }

@@ -94,6 +94,11 @@ impl Peers {
         &self.channel
     }
 
+    #[cfg(test)]
+    pub(super) fn channel_mut(&mut self) -> &mut Channel {
+        &mut self.channel
+    }
+
     /// Returns the times of the latest rounds.
     pub fn rounds(&self) -> &Rounds {
         &self.rounds
@@ -468,11 +473,17 @@ impl Peers {
         self.channel.record_parity_failure(start);
     }
 
-    /// Records which relays of the proposal in `schedule` were among the `symbol_senders`. A relay counts only if this
-    /// node would almost surely have heard one of its symbols (rule D5).
-    pub fn record_relay_results(&mut self, schedule: &Schedule, symbol_senders: NodeSet) {
+    /// Records which relays of `schedule` were among the `symbol_senders` from `min_start` on. A
+    /// relay counts only if this node would almost surely have heard one of its symbols (rule D5).
+    pub fn record_relay_results(&mut self, schedule: &Schedule, min_start: GridTime, symbol_senders: NodeSet) {
+        // A fade can take all symbols of a short plan.
+        let is_rated = |duty| match duty {
+            Duty::Proposal(None) => schedule.plan.has_proposal(),
+            Duty::Plan(None) => self.channel.has_steady_terrain(),
+            _ => false,
+        };
         let mut losses = vec![1.0_f32; MAX_NODE_COUNT];
-        for window in schedule.windows.iter().filter(|window| window.duty == Duty::Proposal(None)) {
+        for window in schedule.windows.iter().filter(|window| window.start >= min_start && is_rated(window.duty)) {
             losses[usize::from(window.sender)] *= 1.0 - self[window.sender].link.quality();
         }
         for ((node, peer), _) in (0..).zip(&mut self.peers).zip(losses).filter(|&(_, loss)| loss < MAX_RELAY_LOSS) {

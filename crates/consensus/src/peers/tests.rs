@@ -178,8 +178,23 @@ fn relay_is_rated_only_by_enough_unused_windows() {
         let mut peers = Peers::new(GridTime(0));
         let schedule =
             create_schedule(vec![Section::Proposal(Transfer { symbol_bytes: 60, leader_count: 1, relay_count })]);
-        peers.record_relay_results(&schedule, NodeSet::full(2));
+        peers.record_relay_results(&schedule, GridTime(0), NodeSet::full(2));
         assert_eq!([1, 2].map(|node| peers[node].reputation.relay_failure_rate() > 0.0), [false, is_rated]);
+    }
+}
+
+#[test]
+fn relay_of_a_plan_is_rated_on_steady_terrain_once_its_windows_are_known() {
+    let transfer = Transfer { symbol_bytes: 40, leader_count: 5, relay_count: 8 };
+    let plan = Plan { relays: vec![1, 2], transfer, ..Plan::default() };
+    let schedule = Schedule::new(plan, GridTime(0), &Timing::new(RadioParameters::DEFAULT, 150), &mut |_| 0).unwrap();
+    for (is_fading, min_start, is_rated) in
+        [(false, schedule.start, true), (true, schedule.start, false), (false, schedule.end, false)]
+    {
+        let mut peers = Peers::new(GridTime(0));
+        peers.channel_mut().record_majority(is_fading, true);
+        peers.record_relay_results(&schedule, min_start, NodeSet::from_iter([1]));
+        assert_eq!([1, 2].map(|relay| peers[relay].reputation.relay_failure_rate() > 0.0), [false, is_rated]);
     }
 }
 
