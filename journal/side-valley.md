@@ -1,7 +1,8 @@
 # Reaching a side valley
 
 **Decision.** One link matrix chooses relays (rule D5), a backbone carries plans to remote nodes (D7, D8), and voters allow a
-longer pace only on rugged terrain (L9, L10).
+longer pace only on rugged terrain (L9, L10). This entry has the first design, in which gateways claimed their remote nodes.
+[neighbor-lists.md](neighbor-lists.md) replaces those claims, and [rounds-on-terrain.md](rounds-on-terrain.md) shortens the rounds.
 
 Figures are seeds with a late entry, then the median p99 in seconds, with stand-in signatures. Before these rules, the side
 valley of `ridge` committed nothing in 6 of 6 runs. On seeds 32001 to 32010, which chose no variant, every entry commits:
@@ -26,6 +27,6 @@ The variants ran on seeds from 1001 and from 31001:
 **Failures on the way.** Rows from the cold start made half of the links seem dead, so an empty row now clears the old one.
 In seed 31006, blocks outlasted the lease (p99 302 s), so a backbone's bytes now cost 1.8 and not 0.7.
 
-**Limits.** There is one backbone, for one side valley. 35 false gateways cut it off. 49 liars raise a valley's dead share to
+**Limits of that design.** It had one backbone, for one side valley, and 35 false gateways cut it off. 49 liars raise a valley's dead share to
 0.09, which permits the long pace there. With 49 silent nodes on `ridge`, an intermediate build left entries uncommitted in
 1 of 8 runs, and the final one was not measured.
