@@ -31,11 +31,13 @@ pub struct OverheardChunks {
 }
 
 impl OverheardChunks {
-    /// Follows the `grants` of a plan of `leader`. A further pass of one round gets the same bytes.
+    /// Follows the `grants` of a plan of `leader`. A depot that has caught up since the last pass answers
+    /// its repeated grant with other bytes, so its earlier chunks are dropped.
     pub fn record_grants(&mut self, leader: NodeIndex, grants: &Grants) {
         if !grants.depots.is_empty() && self.round != Some((leader, grants.parent)) {
             *self = Self { round: Some((leader, grants.parent)), ..Self::default() };
         }
+        self.chunks.retain(|(depot, _), _| !grants.depots.contains(*depot));
         self.signers = self.signers.union(&grants.signers);
     }
 
@@ -162,6 +164,20 @@ mod tests {
     fn wrong_chunk_costs_no_more_than_all_symbols() {
         let share = measure_needed_share(|index, data| Some(if index == 20 { vec![0; data.len()] } else { data }));
         assert!((0.95..1.05).contains(&share), "{share}");
+    }
+
+    #[test]
+    fn repeated_grant_drops_the_earlier_chunks_of_its_depot_only() {
+        let create_grants = |count| Grants {
+            depots: NodeSet::full(count),
+            sizes: vec![SizeClass::round_up(5); count],
+            ..Grants::default()
+        };
+        let mut overheard = OverheardChunks::default();
+        overheard.record_grants(9, &create_grants(2));
+        list_chunks(&create_grants(2)).unwrap().iter().for_each(|chunk| overheard.add_chunk(chunk, &[1; 7], true));
+        overheard.record_grants(9, &create_grants(1));
+        assert_eq!([0, 1].map(|depot| overheard.iter_chunks(depot, 5).count()), [0, 1]);
     }
 
     #[test]
