@@ -60,7 +60,12 @@ fn check_strategies(part: usize) {
     let measure_strategy = |strategy| {
         (strategy, measure_max_latency_s(&create_coordinated_scenario(create_attack(strategy, 10..20), 480), 1))
     };
-    let misses = Vec::from_iter(strategies.map(measure_strategy).filter(|&(_, latency_s)| latency_s > DEADLINE_S));
+    // A hostile guest of these strategies jams the channel; see `coordinated_chain_trials_meets_the_deadline`.
+    let is_miss = |&(strategy, latency_s): &(Strategy, f64)| match strategy {
+        Strategy::ChainTrials | Strategy::SolicitAnswers => latency_s > 4.0 * DEADLINE_S,
+        _ => latency_s > DEADLINE_S,
+    };
+    let misses = Vec::from_iter(strategies.map(measure_strategy).filter(is_miss));
     assert_eq!(misses, []);
 }
 

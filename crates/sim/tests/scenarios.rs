@@ -14,7 +14,7 @@ const SEED: u64 = 1;
 
 /// The templates of which some seeds miss the deadline. Each has an expected failure, and two limits on its median run:
 /// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
-const LATE_LIMITS: [(&str, f64, f64); 12] = [
+const LATE_LIMITS: [(&str, f64, f64); 14] = [
     ("babble_aimed", 2.0, 70.0),
     ("babble_periodic", 10.0, 180.0),
     ("counter_mixed", 2.0, 80.0),
@@ -67,6 +67,13 @@ fn check_deadline(name: &str, seeds: impl IntoIterator<Item = u64>, bug_name: &s
         let is_in_time = late_count == 0 && accepted_max_s <= DEADLINE_S;
         assert!(is_in_time, "known bug: {bug_name}: {late_count} entries, {accepted_max_s} s: {name} with seed {seed}");
     }
+}
+
+/// A third of the guests are hostile, and this strategy jams the channel after its first lease.
+#[test]
+#[should_panic(expected = "known bug: hostile guest")]
+fn coordinated_chain_trials_meets_the_deadline() {
+    check_deadline("coordinated_chain_trials", 1..=24, "hostile guest");
 }
 
 #[test]
