@@ -17,6 +17,8 @@ const SEED: u64 = 1;
 const LATE_LIMITS: [(&str, f64, f64); 14] = [
     ("babble_aimed", 2.0, 70.0),
     ("babble_periodic", 10.0, 180.0),
+    ("coordinated_chain_trials", 5.0, 70.0),
+    ("coordinator_hostile", 0.5, 60.0),
     ("counter_mixed", 2.0, 80.0),
     ("covert", 12.0, 120.0),
     ("eclipse", 10.0, 120.0),
