@@ -28,10 +28,13 @@ vote record, so the node and the simulator now report a commit between the two s
 
 `slow_host` with 235 s of load, stand-in signatures, seeds 61001 and 61002.
 
-| | p50, s | p99, s | Idle time per poll, ms |
-|---|---|---|---|
-| Before | 9.41 | 12.7 | 420 |
-| Reservations | 8.60 | 12.0 | 200 |
+| | p50, s | p99, s |
+|---|---|---|
+| Before | 9.41 | 12.7 |
+| Reservations | 8.60 | 12.0 |
+
+With inline proposals, the idle time of a poll falls from 419 to 177 ms, and a round from 3.15 to 2.80 s. The leader shortens the pause only
+on a channel that is not degraded, since many nodes otherwise get the certificate with the proposal.
 
 `search --size disks` passes 300 of 300 seeds.
 
@@ -40,3 +43,6 @@ vote record, so the node and the simulator now report a commit between the two s
 A lock needs its notarization on disk. In 30% of the rounds, the certificate lacks the vote of a depot with an unsigned batch, and its
 confirmation arrives only with the proposal. Those rounds still pause. A reservation on the incomplete certificate would let a power cut
 lock every node on a block that can only be amended.
+
+A short plan that publishes the confirmations ahead of the proposal was built and removed. It cut the idle time to 105 ms, but took most of that
+itself: the round went from 2.80 to 2.77 s, and p99 from 10.24 to 10.27 s over three seeds. Owners' aggregates have since lowered the share of those rounds to 12%.
