@@ -10,7 +10,7 @@ jammers keep the earlier plans.
 ## Each change
 
 `benchmarks/performance/round_budget.py` on `counter` with five coordinators, shortened to 210 measured seconds, with stand-in signatures.
-Each cell pools three to five of the seeds from 61001. **These seeds also chose the parameters**; docs/performance.md has other ones.
+Each cell pools three to five of the seeds from 61001. **These seeds also chose the parameters**.
 The pooled p99 varies by about 0.2 s between equal variants, and p97 by half of that.
 
 | Added in turn | Round ms | p50 s | p97 s | p99 s |
@@ -40,6 +40,20 @@ sends one after 20 rotations whatever else is due.
 - **`counter_silent`:** nine aggregates at half the spacing, not five, gave 9.35 against 10.20 s. Leaving out the certificate gave 8.94 s,
   parity and owners' aggregates 8.5 to 9.0 s, and one more deviation of parity 8.3 s. Naming no chunks there gave 8.66 s.
 - **`quiet`:** contention windows after every poll, even without a request, lowered p50 from 5.40 to 4.88 s and p99 from 7.26 to 6.68 s.
+
+## On other seeds
+
+The full scenarios with stand-in signatures and the seeds 71001 to 71010, before the vote's reservation and the 50-byte vote. No entry was late.
+All three **miss** their limits.
+
+| Scenario | Median p99 s | Worst p99 s | Longest wait s | Limit s |
+|---|---|---|---|---|
+| `counter` with five coordinators | 8.15 | 8.62 | 12.3 | 7.5 |
+| `counter` | 8.39 | 9.24 | 12.4 | 7.5 |
+| `counter_silent` | 8.59 | 9.02 | 13.5 | 8 |
+
+Three of these seeds each of `sudden_crash`, `rolling_outage`, `burst_loss`, `spam`, and of covert nodes beside honest coordinators and beside
+a hostile one, had no miss either. The earlier build was not run on them.
 
 ## Under attack
 
