@@ -216,6 +216,28 @@ define_deadline_tests! {
     meets_deadline_under_solicit_answers: SolicitAnswers,
 }
 
+/// The victims complain within 19 s and an owner rotation, and the term then ends at an age of 43 s (rules C2 and C3).
+#[test]
+fn complaints_end_the_term_of_a_leader_that_eclipses_depots() {
+    for strategy in [Strategy::Eclipse, Strategy::FalseAppeals] {
+        let scenario = create_attacked_scenario(create_strategy_faults(strategy));
+        let mut simulation = Simulation::new(&scenario, &create_settings(1)).unwrap();
+        let [first_start, last_start] = [FROM_S, FROM_S + 50].map(|time_s| {
+            simulation.run_until(time_s * SECOND_US);
+            let tenures = (0..NODE_COUNT as NodeIndex).filter_map(|node| simulation.get_leadership(node)?.tenure());
+            tenures.map(|tenure| tenure.start).max().unwrap()
+        });
+        let is_replaced = |node: &NodeIndex| {
+            simulation.get_leadership(*node).unwrap().tenure().is_some_and(|tenure| tenure.start > first_start)
+        };
+        let replaced_count = (0..NODE_COUNT as NodeIndex).filter(is_replaced).count();
+        assert!(
+            2 * replaced_count > NODE_COUNT,
+            "{strategy:?}: {replaced_count} nodes follow a term up to {last_start}"
+        );
+    }
+}
+
 /// Complaints alone end a term after about 40 s (rule C3). A trial that fails is shorter than 10 s.
 #[test]
 #[should_panic(expected = "known bug: staged neglect")]
