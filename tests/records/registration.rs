@@ -55,6 +55,11 @@ fn provisional_households_are_fed_listed_reviewed_and_reported() {
     expect_success(cluster.approve_proposal(1, &id));
     assert_eq!(export_register(""), "household,size,home_depot\n77,0,3\n78,0,3\nSV-1,2,1\nSV-2,4,2\n");
     assert_eq!(export_register("--provisional").lines().count(), 1);
+    cluster.write_file("old.csv", "household,size\nSV-1,6\n");
+    let import = cluster.run_command_line(0, "import old.csv --proposal old.json");
+    expect_failure(import, "household SV-1 keeps its size, since persons have left or joined it");
+    cluster.write_file("new.csv", "household,size,home_depot\nSV-1,2,3\n");
+    expect_success(cluster.run_command_line(0, "import new.csv --proposal new.json"));
 
     let search_entries = |depot, card: &str| -> Vec<Value> {
         let mut reply: Value = cluster.get_client(depot).read("/v1/entries", &[("household", card.into())]).unwrap();

@@ -80,6 +80,10 @@ impl NodeReader<'_> {
                         "keeps the size that a provisional change gave it, which officers must review",
                     ));
                 }
+                // The file may be older than that change, and would then count its persons twice or not at all.
+                _ if household.has_moved_members && ![0, household.size].contains(&registration.size) => {
+                    ignored_households.push((registration, "keeps its size, since persons have left or joined it"));
+                }
                 _ => other_households.push(registration),
             }
         }
