@@ -542,3 +542,27 @@ fn card_of_a_reversed_registration_may_later_replace_another() {
     let rows = build_distribution_report(&open_archive(chain), "2025-01".parse().unwrap(), Some(0)).unwrap().rows;
     assert_eq!((rows[0].households, rows[0].persons), (1, 6));
 }
+
+#[test]
+fn persons_who_collect_before_and_after_a_move_count_once() {
+    let issue = |card: u64| json!({"kind": "issue", "item": "rice", "quantity": 1, "household": card});
+    let split =
+        |card: u64, size| json!({"kind": "split_household", "household": card, "new_card": card + 10, "size": size});
+    let merge = json!({"kind": "merge_household", "household": 1, "new_card": 2});
+    let replacement = json!({"kind": "replace_card", "household": 11, "new_card": 12});
+    for (requests, expected) in [
+        (vec![issue(1), split(1, 4), issue(11), issue(1)], (2, 6)),
+        (vec![split(1, 4), issue(11), issue(1)], (2, 6)),
+        (vec![issue(1), split(1, 4), split(11, 1), replacement, issue(12), issue(21)], (3, 6)),
+        (vec![issue(1), merge, issue(2)], (2, 9)),
+        (vec![split(1, 4), issue(11), json!({"kind": "reverse", "target_sequence": 0}), issue(1)], (2, 6)),
+    ] {
+        let registrations =
+            [(1, 6), (2, 3)].map(|(card, size)| Registration { card: Card::Number(card), size, home_depot: None });
+        let mut chain = Chain::new(Vec::new(), &create_genesis(4, registrations.into()));
+        chain.enable_registration();
+        requests.iter().for_each(|request| _ = chain.apply_request(1, "amina", request.clone()));
+        let (household_count, person_count, _) = get_distribution(&open_archive(chain), "2025-01").unwrap();
+        assert_eq!((household_count, person_count), expected, "{requests:?}");
+    }
+}

@@ -52,7 +52,7 @@ pub(crate) use self::{
 };
 pub use self::{
     expected_lots::{ExpectedLot, UnexpectedExpiry},
-    register_history::{EntryTime, HouseholdState, RegisterEntry, RegisterHistory},
+    register_history::{EntryTime, HouseholdState, MemberMove, RegisterEntry, RegisterHistory},
     registration::{ChangeReference, HouseholdEntry, RegistrationPolicy},
 };
 use crate::{

@@ -2,14 +2,17 @@
 //!
 //! Those entries run under the ledger's own rules, on a state without collections and with the opening stock.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
 use super::{Executor, create_genesis_state};
 use crate::{
     Authorization, Batch, Block, Card, CardNumber, EncodedEntry, Entry, Genesis, OperationResult,
-    state::{CardRecord, ChangeId, DateRecord, Household, NextChangeId, ReplacementOrigin, ScheduledProposal, State},
+    state::{
+        CardRecord, ChangeId, DateRecord, Household, NextChangeId, ProvisionalChange, ReplacementOrigin,
+        ScheduledProposal, SettledChange, State,
+    },
 };
 
 /// A height and an index in that block.
@@ -49,6 +52,21 @@ pub struct HouseholdState {
     pub home_depot: Option<NodeIndex>,
 }
 
+/// Persons have left one household for another, by a split or a merge or by undoing one.
+#[derive(Clone, Copy, Debug)]
+pub struct MemberMove {
+    /// The first position at which they belong to `target`.
+    pub time: EntryTime,
+    /// The [`HouseholdState::id`] of the household that they left.
+    pub source: u64,
+    /// That of the household that they entered.
+    pub target: u64,
+    /// Their number.
+    pub size: u8,
+    /// The number of persons who stayed in `source`.
+    pub remaining_size: u8,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CardState {
     Held(HouseholdState),
@@ -85,6 +103,7 @@ struct Changes {
     deferred_nonces: HashMap<CardNumber, u64>,
     /// The position of the entry behind each change of members.
     change_times: HashMap<ChangeId, EntryTime>,
+    moves: BTreeMap<ChangeId, MemberMove>,
 }
 
 impl RegisterHistory {
@@ -133,6 +152,11 @@ impl RegisterHistory {
     /// Returns the nonce of the officers' operation that undid the change of a card or household at `time`.
     pub fn find_undoing_nonce(&self, time: EntryTime) -> Option<u64> {
         self.changes.undoing_nonces.get(&time).copied()
+    }
+
+    /// Returns every move of persons, oldest first.
+    pub fn list_moves(&self) -> Vec<MemberMove> {
+        self.changes.moves.values().copied().collect()
     }
 
     fn resolve_card(&self, number: CardNumber) -> CardNumber {
@@ -215,6 +239,7 @@ impl RegisterHistory {
             {
                 changes.change_times.entry(next_id - 1).or_insert(entry.time);
             }
+            changes.record_moves(executor, time);
             let undone_times =
                 executor.undone_changes.drain(..).filter_map(|id| changes.change_times.get(&id).copied());
             changes.undoing_nonces.extend(undone_times.filter_map(|time| Some((time, undoing_nonce?))));
@@ -256,6 +281,17 @@ impl Changes {
         let change =
             self.cards.get(&card).and_then(|states| states.iter().rfind(|(start_time, _)| *start_time <= time));
         change.map(|(_, state)| *state).or_else(|| Some(convert_record(card, genesis_state.get(card)?)))
+    }
+
+    /// Adds the moves that `executor` has made since the last call.
+    fn record_moves(&mut self, executor: &Executor, time: EntryTime) {
+        let ids = self.moves.last_key_value().map_or(0, |(id, _)| id + 1)..=ChangeId::MAX;
+        let provisional = executor.transaction.scan_writes(ids.clone()).map(|(id, ProvisionalChange(it))| (id, it));
+        let settled = executor.transaction.scan_writes(ids).map(|(id, SettledChange(it))| (id, it));
+        self.moves.extend(provisional.chain(settled).filter_map(|(id, change)| {
+            let (source, remaining_size) = change.departure.map(|it| (it.source, it.remaining_size))?;
+            Some((id, MemberMove { time, source, target: change.target, size: change.size, remaining_size }))
+        }));
     }
 
     fn record_card(

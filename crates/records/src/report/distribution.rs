@@ -10,7 +10,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use serde_json::Number;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Beneficiary, Entry, EntryTime, HouseholdState, ItemIndex, Line, Movement, MovementKind};
+use slotledger_ledger::{
+    Beneficiary, Entry, EntryTime, HouseholdState, ItemIndex, Line, MemberMove, Movement, MovementKind,
+};
 
 use super::{
     fields::{Goods, convert_quantity},
@@ -62,6 +64,8 @@ struct Sums {
     last_household_id: Option<u64>,
     household_count: u64,
     person_count: u64,
+    /// The first handover to each household that persons have ever left or entered.
+    first_handovers: Vec<(EntryTime, HouseholdState)>,
     quantity: i128,
     late_quantity: i128,
     recipient_quantity: i128,
@@ -78,7 +82,10 @@ pub fn build_distribution_report(
     let period =
         if is_before_genesis { Period::select_before_genesis(archive) } else { Period::select(archive, Some(month))? };
     period.check_depot(depot)?;
-    let mut handovers = list_handovers(&Scanner::new(archive)?, &period, month)?;
+    let scanner = Scanner::new(archive)?;
+    let history = History::read(&scanner)?;
+    let (mut handovers, moves) = (list_handovers(&scanner, &history, &period, month)?, history.register.list_moves());
+    let moved_ids = FxHashSet::from_iter(moves.iter().flat_map(|it| [it.source, it.target]));
     if is_before_genesis && handovers.is_empty() {
         return Err(ArchiveError::NotFound(format!("handover in {month}, which is before its genesis")));
     }
@@ -88,7 +95,7 @@ pub fn build_distribution_report(
     let mut sums = FxHashMap::<(ItemIndex, NodeIndex), Sums>::default();
     for handover in &handovers {
         for row_depot in [handover.key.0, NodeIndex::MAX] {
-            sums.entry((handover.item, row_depot)).or_default().add_handover(handover);
+            sums.entry((handover.item, row_depot)).or_default().add_handover(handover, &moved_ids);
         }
     }
     sums.retain(|&(_, row_depot), _| depot.is_none_or(|depot| depot == row_depot));
@@ -101,7 +108,7 @@ pub fn build_distribution_report(
             depot_name: depot.map(|depot| catalog.get_depot_name(depot)),
             goods: Goods::new(catalog, item, sums.quantity),
             households: sums.household_count,
-            persons: sums.person_count,
+            persons: sums.person_count - count_repeated_persons(sums.first_handovers, &moves),
             late_quantity: convert_quantity(catalog, item, sums.late_quantity),
             recipient_quantity: convert_quantity(catalog, item, sums.recipient_quantity),
         }
@@ -111,10 +118,11 @@ pub fn build_distribution_report(
 
 fn list_handovers(
     scanner: &Scanner<impl Read + Seek>,
+    history: &History,
     period: &Period,
     month: Month,
 ) -> Result<Vec<Handover>, ArchiveError> {
-    let (history, segment_indexes) = (History::read(scanner)?, period.get_booking_indexes(scanner.archive));
+    let segment_indexes = period.get_booking_indexes(scanner.archive);
     let is_adjustment = |movement: &Movement| movement.kind == MovementKind::CountAdjustment;
     let dates = MovementDates::read(scanner, segment_indexes.clone(), is_adjustment)?;
     let read_records = |entry: &CommittedEntry, records: &mut Vec<Record>| {
@@ -165,9 +173,30 @@ fn list_handovers(
     Ok(handovers)
 }
 
+/// Returns how many persons of `first_handovers` an earlier one includes too. Those who move take their even share of a
+/// household's counted persons along.
+fn count_repeated_persons(mut first_handovers: Vec<(EntryTime, HouseholdState)>, moves: &[MemberMove]) -> u64 {
+    first_handovers.sort_by_key(|&(time, _)| time);
+    let Some(&(first_time, _)) = first_handovers.first() else { return 0 };
+    let mut moves = moves[moves.partition_point(|it| it.time <= first_time)..].iter().peekable();
+    let (mut counted_sizes, mut repeated_count) = (FxHashMap::<u64, u64>::default(), 0);
+    for (time, household) in first_handovers {
+        while let Some(&MemberMove { source, target, size, remaining_size, .. }) = moves.next_if(|it| it.time <= time) {
+            let Some(counted_size) = counted_sizes.get_mut(&source) else { continue };
+            let (size, old_size) = (u64::from(size), u64::from(size) + u64::from(remaining_size));
+            let moved_size = (*counted_size * size).div_ceil(old_size.max(1)).min(size);
+            *counted_size -= moved_size;
+            *counted_sizes.entry(target).or_default() += moved_size;
+        }
+        let size = u64::from(household.size);
+        repeated_count += counted_sizes.insert(household.id, size).map_or(0, |counted_size| counted_size.min(size));
+    }
+    repeated_count
+}
+
 impl Sums {
     /// The handovers of one household must be consecutive.
-    fn add_handover(&mut self, handover: &Handover) {
+    fn add_handover(&mut self, handover: &Handover, moved_ids: &FxHashSet<u64>) {
         let quantity = i128::from(handover.quantity);
         self.quantity += quantity;
         if handover.is_late {
@@ -177,6 +206,7 @@ impl Sums {
         if self.last_household_id.replace(household.id) != Some(household.id) {
             self.household_count += 1;
             self.person_count += u64::from(household.size);
+            self.first_handovers.extend(moved_ids.contains(&household.id).then_some((handover.time, household)));
         }
     }
 }
