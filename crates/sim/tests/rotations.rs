@@ -12,6 +12,8 @@ use slotledger_sim::{Settings, Simulation};
 
 const CHANGE_US: i64 = 40 * SECOND_US;
 const PARTITION_US: i64 = 20 * SECOND_US;
+const MAX_PARTITION_LEAD_US: i64 = SECOND_US / 2;
+const PARTITION_LEAD_STEP_US: usize = 20_000;
 /// The payload of a cleartext frame that announces a rotation below height 128.
 const ANNOUNCEMENT_BYTES: usize = 7;
 const STEP_US: usize = 2_000;
@@ -44,10 +46,13 @@ fn play_until(
     is_done: impl Fn(&[NodeIndex]) -> bool,
 ) -> Option<(i64, Vec<NodeIndex>)> {
     observe_run(scenario, change, seed, |simulation, time_us| {
-        let has_committed = |&node: &NodeIndex| simulation.get_ledger(node).is_some_and(is_rotated);
-        let nodes = Vec::from_iter((0..scenario.node_count as NodeIndex).filter(has_committed));
+        let nodes = list_committers(simulation, scenario.node_count);
         is_done(&nodes).then_some((time_us, nodes))
     })
+}
+
+fn list_committers(simulation: &Simulation, node_count: usize) -> Vec<NodeIndex> {
+    (0..node_count as NodeIndex).filter(|&node| simulation.get_ledger(node).is_some_and(is_rotated)).collect()
 }
 
 fn is_rotated(ledger: &Ledger) -> bool {
@@ -65,16 +70,24 @@ fn measure_completion_s(member_count: usize, change: Change, seed: u64) -> Optio
     let others = (0..member_count as NodeIndex).rev().filter(|node| !committers.contains(node));
     let crashed_nodes = Vec::from_iter(others.take((member_count - 1) / 3));
     let end_us = commit_us + PARTITION_US;
-    scenario.faults = vec![
-        Fault { at_us: commit_us, until_us: Some(end_us), ..create_fault(FaultKind::Partition, &committers, 0, 0) },
-        Fault { at_us: commit_us, until_us: None, ..create_fault(FaultKind::Crash, &crashed_nodes, 0, 0) },
-    ];
     let is_done = |nodes: &[NodeIndex]| {
         (0..member_count as NodeIndex).all(|node| nodes.contains(&node) || crashed_nodes.contains(&node))
     };
-    let (done_us, _) = play_until(&scenario, change, seed, is_done)?;
-    assert!(done_us > end_us, "the others committed during the partition with seed {seed}");
-    Some((done_us - end_us) / SECOND_US)
+    // A leader may transmit the certificate before its own commit, so the partition may have to start earlier.
+    for start_us in (0..MAX_PARTITION_LEAD_US).step_by(PARTITION_LEAD_STEP_US).map(|lead_us| commit_us - lead_us) {
+        scenario.faults = vec![
+            Fault { at_us: start_us, until_us: Some(end_us), ..create_fault(FaultKind::Partition, &committers, 0, 0) },
+            Fault { at_us: commit_us, until_us: None, ..create_fault(FaultKind::Crash, &crashed_nodes, 0, 0) },
+        ];
+        let committed_nodes = observe_run(&scenario, change, seed, |simulation, time_us| {
+            (time_us >= end_us).then(|| list_committers(simulation, scenario.node_count))
+        });
+        if committed_nodes.is_some_and(|nodes| nodes == committers) {
+            let (done_us, _) = play_until(&scenario, change, seed, is_done)?;
+            return Some((done_us - end_us) / SECOND_US);
+        }
+    }
+    panic!("no partition leaves {committers:?} alone with {change:?}: {member_count} members, seed {seed}");
 }
 
 #[test]
