@@ -71,7 +71,7 @@ pub struct HouseholdView {
     /// Whether it has persons whom officers have not confirmed. It collects like any other.
     #[serde(default)]
     pub is_provisional: bool,
-    /// Whether a split or a merge has ever taken persons from the household, or given it any.
+    /// Whether a confirmed split or merge has ever taken persons from the household, or given it any.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_moved_members: bool,
     /// The card of the household that all its persons have joined.
@@ -167,7 +167,8 @@ impl Ledger {
             let status = if merged_into.is_some() { CardStatus::Merged } else { CardStatus::Suspended };
             return HouseholdView { status, merged_into, ..view };
         }
-        view.has_moved_members = self.state.get::<crate::state::LastMove>(household.first_card.unwrap_or(id)).is_some();
+        let last_move = self.state.get::<crate::state::LastMove>(household.first_card.unwrap_or(id));
+        view.has_moved_members = last_move.is_some_and(|it| it.confirming_nonce.is_some());
         view.is_provisional = executor.is_provisional(household.first_card.unwrap_or(id));
         view.status = if household.is_registered() { CardStatus::Registered } else { CardStatus::Unregistered };
         view.allowances.extend((0..).zip(&self.catalog().items).filter_map(|(index, item)| {
