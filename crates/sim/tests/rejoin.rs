@@ -364,7 +364,6 @@ fn one_of_four_members_of_150_depots_recovers_within_a_minute_of_its_restart() {
 
 /// Each depot submits entries, and the leader's receiver fails for 90 s; see `journal/bug-sparse-ring-restart.md`.
 #[test]
-#[should_panic(expected = "known bug: a deaf leader delays a sparse ring")]
 fn four_members_of_150_depots_replace_a_deaf_leader_within_the_deadline() {
     let mut scenario =
         create_quiet_scenario(150, 999, vec![create_fault(FaultKind::Crash, &Vec::from_iter(4..150), 60, 999)]);
@@ -381,11 +380,7 @@ fn four_members_of_150_depots_replace_a_deaf_leader_within_the_deadline() {
         stalls_s.max().unwrap()
     };
     let stalls_s = Vec::from_iter((0..12).map(measure_longest_stall_s));
-    assert!(stalls_s.iter().all(|&stall_s| stall_s < 300), "{stalls_s:?}");
-    assert!(
-        stalls_s.iter().all(|&stall_s| stall_s < 45),
-        "known bug: a deaf leader delays a sparse ring: {stalls_s:?}"
-    );
+    assert!(stalls_s.iter().all(|&stall_s| stall_s < 45), "{stalls_s:?}");
 }
 
 #[test]
