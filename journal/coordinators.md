@@ -74,7 +74,8 @@ Percent of late entries on six seeds, with the leader and 48 others hostile. Sin
 Short terms help against a subtle leader, and hurt against one that observers would have cut short anyway. None wins overall, so 43 s stays.
 
 **Joining on unverified answers is deleted.** It was the basis of `chain_trials`, but that strategy still has 31% late entries, against 33% in
-release 0.3.0: its plans jam about half of the channel, and each new leader's first large block outlasts its lease.
+release 0.3.0: its plans jam about half of the channel, and each new leader's first large block outlasts its lease. The deletion may have a cost. In one run of
+`forge_offences` at 31 nodes, at most f nodes held trials of their own for 50 s. The others could not join them, and their answers kept their own lottery from starting.
 
 **Stalls with exactly a quorum of honest nodes.** A node that had missed a release joined the next term, found the old lease in that term's first proposal,
 and went back to it. Others refused a lease over its standby or its pace. Now the later term stays while its plans arrive, and a lease that nearly a
