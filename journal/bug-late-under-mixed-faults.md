@@ -1,6 +1,6 @@
 # Rotations during many faults make healthy depots late
 
-**Found by** a model acting as auditor, on 150 real processes with no hostile node. This bug is open.
+**Found by** a model acting as auditor, on 150 real processes with no hostile node. This bug is open; [later remedies](catch-up-stream.md#rotations) make it rarer.
 
 **How it showed.** At 40 entries/s, a node failed about every 3 s, and officers changed the link key several times. Blocks took 10 to 20 s.
 Entries of healthy depots waited for up to 155 s with 25 faulty nodes, and 264 s with 49, on a host with a load of about twice its cores.

@@ -35,4 +35,68 @@ So `rolling_outage` needs 12 to 15% of the channel. A trace showed about 40%, in
 | Laggards report the end of their gap | Not built. The leader knows the height of their first report, so no new field can be falsified. |
 | Every node keeps the log of segments, for its own term | Not built. A hostile leader could announce segments that it never sends. A new leader loses at most one segment's symbols. |
 | No service for far laggards right after an amendment | p99 16.2 to 15.4 s, but the lag 34 to 39 s (4 short runs). Rejected: a smaller budget makes the same trade. |
+| Segments that do not depend on the stored certificate | Not built, since no node commits from overheard votes. Separate objects for the certificates would cost 20% more for each sender after the first. Replacing an early certificate by the leader's costs no airtime. |
 
+## Gains
+
+Stand-in signatures. Seeds from 61001 were used for tuning. *Short* is `rolling_outage` with four of its nine outages.
+
+| Version | Runs | p99, s | Longest lag, s |
+|---|---|---|---|
+| Before | `rolling_outage`, seed 61001 | 22.1 | 64 |
+| The stream alone | The same | 18.2 | 38 |
+| With the two fixes of remote nodes, [the amendments' changes](amendments.md) and the shorter rounds of other changes | Seeds 71001 to 71006, medians | 15.3 | 41, at worst 49 |
+
+The goals of 13 s and 30 s are missed. The lag is about 5 s to find the grid, and nine rounds of 2,100 bytes. A larger budget shortens it and raises p99: three
+rounds of an entry each carry a second of service, and one of them an amendment.
+
+| One node is off, one run each | Lag after its return, s | Everybody's p99 over the run, s |
+|---|---|---|
+| 90 s at 40 entries/s | 26 | 11.3 |
+| 10 minutes | 168 | 13.3 |
+| An hour | 553 | 18.5 |
+| Four hours at 25 entries/s | 1,847 | 16.0 |
+
+The last two had 12,000 bytes per round, far more than half of the absence needs, so blocks now get 4,000 on a busy ledger. Those two runs were not repeated.
+
+With 25 crashed and wiped nodes behind large blocks, 39 of 232 catch-ups miss the bound, by up to 93 s. Before, 108 of 407 did, by up to 205 s, on other seeds.
+
+| Guard, 31 nodes: runs with a late entry; mean of the longest wait, s | Before | The stream |
+|---|---|---|
+| `flood`, 40 seeds | 27; 74 | 23; 65 |
+| `false_laggards`, 20 seeds | 1; 26 | 0; 22 |
+| `covert`, 20 seeds | 6; 40 | 9; 40 |
+
+On 20 other seeds `flood` had 11 misses in both versions, with a worse tail after the change (283 s against 129 s) and an entry that never committed before it.
+
+## Rotations
+
+The case has a fault every 3 s and four changes of the key in 300 s, at 40 entries/s of all kinds. Its runs differ widely, so these samples separate only large effects.
+
+| Variant | Runs within 45 s | Longest wait, s | Late catch-ups behind large blocks |
+|---|---|---|---|
+| The stream and the amendments' changes | 5 of 9 | 66 | 17% |
+| Far laggards miss 3 of 4 rounds while the last block's parent is over 10 s old | 8 of 9 | 51 | |
+| The same, only within 40 s of an amendment | 7 of 9 | 73 | 49% |
+| The same from 12 s on | 7 of 10 | 61 | 35% |
+| They miss those rounds while the lease caps the grants | 4 of 9 | 66 | |
+| The leader repairs a rotation once, not in each round until the next commit | 7 of 10 | 67 | |
+| That, and no service while the requests need the whole lease | 7 of 10 | 73 | 31% |
+| That repair, and the 10 s rule only for 16 blocks after a rotation; seeds from 71001 | 11 of 14 | 203 | Unaffected |
+| Kept: also serve the nodes that missed the rotation; the same seeds | 13 of 14 | 76 | Unaffected |
+
+The general rule moved the lateness from the clerks to the returning nodes, and liars can cause amendments. Only officers cause a rotation.
+The wait of 203 s was at a healthy depot that had missed the rotation. It could report only once it had the key, and by then counted as a node that had been off.
+
+**A missed rotation.** Ten nodes that were deaf for 12 s caught up 19 to 86 s later. A quarter of their windows went to requests for proofs, which a
+rotation of the link key alone does not have, so a node could wait four turns of the ring to ask for the key. Now they take 19 to 37 s (8 seeds).
+
+## A valley under common loss with 49 nodes down
+
+This still misses the deadline, in 5 of 12 runs, by up to 6 s. The first poll after the crash takes four passes, since the leader cannot tell lost votes from
+nodes that are off. Nearly all late entries belong to a few depots that the first block after that stall leaves out, or whose chunks fail for several rounds.
+
+| Remedy | Runs that miss; mean of the longest wait, s |
+|---|---|
+| The stream and the amendments' changes | 5 of 12; 42.7 |
+| Also give an overdue block a child with only the depots that it has left out (rejected) | 4 of 12; 43.4 |
