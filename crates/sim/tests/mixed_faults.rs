@@ -154,14 +154,9 @@ fn measure_seeds(seed_count: u64, measure: fn(u64) -> i64) -> Vec<i64> {
 }
 
 #[test]
-#[should_panic(expected = "known bug: late entries under mixed faults")]
 fn healthy_depots_meet_the_deadline_under_mixed_faults() {
     let waits_s = measure_seeds(4, measure_longest_wait_s);
-    assert!(waits_s.iter().all(|&wait_s| wait_s <= 240), "{waits_s:?}");
-    assert!(
-        waits_s.iter().all(|&wait_s| wait_s <= DEADLINE_S),
-        "known bug: late entries under mixed faults: {waits_s:?}"
-    );
+    assert!(waits_s.iter().all(|&wait_s| wait_s <= DEADLINE_S), "{waits_s:?}");
 }
 
 const DEAF_S: i64 = 12;
