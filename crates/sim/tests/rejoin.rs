@@ -50,7 +50,9 @@ fn wiped_member_catches_up_after_all_other_keys_were_replaced() {
     let scenario = create_quiet_scenario(4, 400, vec![create_fault(FaultKind::Wipe, &[3], 200, 210)]);
     for seed in 0..5 {
         let mut simulation = start_simulation(&scenario, 0, seed);
-        play_changes(&mut simulation, &[1, 2, 0].map(Change::ReplaceKey), 50, 400);
+        play_changes(&mut simulation, &[1, 2, 0].map(Change::ReplaceKey), 50, 205);
+        simulation.clear_trusted_committee(3);
+        simulation.run_until(400 * SECOND_US);
         assert_recovered(simulation, &[3], seed);
     }
 }
@@ -61,7 +63,9 @@ fn wiped_added_depot_catches_up_although_it_knows_only_one_key_and_owns_no_slot(
     let changes = [Change::AddDepot, Change::ReplaceKey(1), Change::ReplaceKey(2), Change::ReplaceKey(3)];
     for seed in 0..5 {
         let mut simulation = start_simulation(&scenario, 1, seed);
-        play_changes(&mut simulation, &changes, 50, 500);
+        play_changes(&mut simulation, &changes, 50, 255);
+        simulation.clear_trusted_committee(4);
+        simulation.run_until(500 * SECOND_US);
         assert_recovered(simulation, &[4], seed);
     }
 }
