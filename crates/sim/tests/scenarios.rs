@@ -14,9 +14,10 @@ const SEED: u64 = 1;
 
 /// The templates of which some seeds miss the deadline. Each has an expected failure, and two limits on its median run:
 /// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
-const LATE_LIMITS: [(&str, f64, f64); 14] = [
+const LATE_LIMITS: [(&str, f64, f64); 15] = [
     ("babble_aimed", 2.0, 70.0),
     ("babble_periodic", 10.0, 180.0),
+    ("common_loss", 0.0, DEADLINE_S),
     ("coordinated_chain_trials", 5.0, 70.0),
     ("coordinator_hostile", 0.5, 60.0),
     ("counter_mixed", 2.0, 80.0),
@@ -272,6 +273,14 @@ fn check_accepted_deadline(name: &str, bug_name: &str) {
 #[should_panic(expected = "known bug: late entries under attack")]
 fn babble_periodic_meets_the_deadline() {
     check_accepted_deadline("babble_periodic", "late entries under attack");
+}
+
+/// With this seed, 14 successive frames of one depot reach nobody; see `journal/bug-consecutive-losses.md`.
+#[test]
+#[should_panic(expected = "known bug: late entries after consecutive losses")]
+fn common_loss_meets_the_deadline() {
+    let wait_s = measure_figures("common_loss", SEED).accepted_max_s;
+    assert!(wait_s <= DEADLINE_S, "known bug: late entries after consecutive losses: {wait_s} s with seed {SEED}");
 }
 
 #[test]
