@@ -100,3 +100,19 @@ nodes that are off. Nearly all late entries belong to a few depots that the firs
 |---|---|
 | The stream and the amendments' changes | 5 of 12; 42.7 |
 | Also give an overdue block a child with only the depots that it has left out (rejected) | 4 of 12; 43.4 |
+
+## Final figures
+
+Seeds from 81001, which chose nothing, with all other changes of radio format 4.
+
+| Scenario | Runs that miss | Median p99, s | Longest wait, s | Median of the longest lag, s |
+|---|---|---|---|---|
+| `rolling_outage` | 0 of 5 | 16.0 | 24 | 41 |
+| `mass_crash_common` | 0 of 5 | 22.2 | 33 | 33 |
+| `mass_crash_valley` | 0 of 5 | 22.0 | 28 | 99 |
+| `mass_crash_valley_common` | 6 of 10 | 34.2 | 101 | 64 |
+| `random` | 2 of 20 | 17.9 | 69 | |
+
+In a valley the stream gains nothing: before it, the lags were 97 and 63 s on four tuning seeds. It also replaced a larger budget for 15 or more laggards, which may
+hide its gain there. The waits of 60 to 101 s in `mass_crash_valley_common` are longer than any on the tuning seeds, and were not traced.
+Both misses of `random` have hostile nodes and a stall of over 22 s.
