@@ -53,6 +53,11 @@ officers' operation like any entry, so nothing new travels by radio. Officers wa
 Most strategies then cost up to 44 s. `chain_trials` jams the channel after its first lease, and made entries late in 3 of 10 seeds from 63001, by up to 149 s.
 With a guest every 30 s, letting a disturbed coordinator go on instead of resigning changed one of six seeds, from stuck to 108 s; that is too little evidence.
 
+In one of seven seeds from 81001, 1,422 entries were still uncommitted at the end of that run.
+
+**Guests do not carry peak load.** With every coordinator and 44 other nodes following `covert` for 750 s, two seeds left about 25,000 entries each
+uncommitted, and those that committed waited up to 707 s. Only the officers' new list restores the service.
+
 Not built: a guest only after proof. A depot's signed batch that others have forwarded to the coordinators, and that stays
 uncommitted for a minute, cannot be staged by liars. That would remove guests under honest coordinators.
 
