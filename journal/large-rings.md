@@ -22,6 +22,8 @@ The short vote was expected to save 280 ms, with eight votes in a slot instead o
 statuses had filled the gaps, and these two runs spent as much more on laggards. The statuses now follow the votes, so their requests are more recent: entries that arrive 2 to 2.5 s before
 a proposal miss it in 10% of the cases instead of 25%. A vote that names a relay keeps its 51 bytes. At 320 depots the owner's window is too long for an eighth vote.
 
+On the untuned seeds 81001 to 81010, `counter_scale` has a median p99 of 13.5 s. Three seeds exceed 14 s, and the worst has 16.1 s.
+
 ## What remains
 
 Votes and owner windows are two thirds of the round. In one run, two leaders competed from 33 to 55 s after the cold start.

@@ -48,9 +48,12 @@ One run of 180 s each, seed 61001, stand-in signatures.
 
 The leader's duty cycle falls from 11% to 6%, so its terms are longer.
 
+Together, `counter_capacity` has a median p99 of 20.4 s on the untuned seeds 81001 to 81010. The worst is 22.4 s, and no entry took over 32.9 s.
+
 ## Failures
 
-- **Wrong chunks.** Under `false_chunks` one round takes 3 s longer, and leaders then send whole proposals. With 49 such depots, p99 was 23.3 s.
+- **Wrong chunks.** Under `false_chunks` one round takes 3 s longer, and leaders then send whole proposals. With 49 such depots that did not spam yet, p99 at 300 entries/s was 23.3 s.
+  At 40 entries/s, with spam, it is 28.7 s in two runs, against 18.3 s under spam alone. No entry was late; the longest took 40.8 s.
   A single member that reports missing symbols in each round has the same effect, so under attack the capacity is what it was before.
 - **A pause without an attacker.** In seed 61002 a quarter of the nodes failed to decode one proposal, and the pause of 10 minutes raised p99 to 30 s. That
   round had repeated the grant of a signing depot. The likely cause is that it lagged in the first pass, and so sent other bytes in the second. A repeated grant now drops the

@@ -36,6 +36,8 @@ vote record, so the node and the simulator now report a commit between the two s
 With inline proposals, the idle time of a poll falls from 419 to 177 ms, and a round from 3.15 to 2.80 s. The leader shortens the pause only
 on a channel that is not degraded, since many nodes otherwise get the certificate with the proposal.
 
+With all the other changes to a round, the untuned seeds 81001 to 81010 have a median p99 of 10.0 s, and the worst 10.5 s.
+
 `search --size disks` passes 300 of 300 seeds.
 
 ## What remains
