@@ -14,7 +14,7 @@ const SEED: u64 = 1;
 
 /// The templates of which some seeds miss the deadline. Each has an expected failure, and two limits on its median run:
 /// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
-const LATE_LIMITS: [(&str, f64, f64); 15] = [
+const LATE_LIMITS: [(&str, f64, f64); 17] = [
     ("babble_aimed", 2.0, 70.0),
     ("babble_periodic", 10.0, 180.0),
     ("common_loss", 0.0, DEADLINE_S),
@@ -30,6 +30,8 @@ const LATE_LIMITS: [(&str, f64, f64); 15] = [
     ("proposer_hunt", 20.0, 180.0),
     ("random", 1.0, 70.0),
     ("ridge", 1.0, 80.0),
+    ("rolling_outage", 0.0, DEADLINE_S),
+    ("withhold", 0.0, DEADLINE_S),
 ];
 /// The median is that of this many seeds.
 const LATE_SEED_COUNT: usize = 5;
@@ -146,6 +148,18 @@ fn ridge_meets_the_deadline() {
 #[should_panic(expected = "known bug: late entries under attack")]
 fn mixed_meets_the_deadline() {
     check_deadline("mixed", 1..=24, "late entries under attack");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries under attack")]
+fn withhold_meets_the_deadline() {
+    check_deadline("withhold", 1..=12, "late entries under attack");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries in a rolling outage")]
+fn rolling_outage_meets_the_deadline() {
+    check_deadline("rolling_outage", 1..=12, "late entries in a rolling outage");
 }
 
 /// These seeds draw scenarios that have often missed the deadline.
