@@ -162,6 +162,23 @@ fn rolling_outage_meets_the_deadline() {
     check_deadline("rolling_outage", 1..=12, "late entries in a rolling outage");
 }
 
+#[test]
+#[should_panic(expected = "known bug: hostile coordinators")]
+fn coordinator_hostile_meets_the_deadline() {
+    check_deadline("coordinator_hostile", [81001, 81004, 81005, 81007], "hostile coordinators");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries beside two side valleys")]
+fn two_side_valleys_meet_the_deadline() {
+    for seed in 81001..=81006 {
+        let (mut scenario, limits) = load_template("ridge").generate(seed).unwrap();
+        scenario.medium.side_valley_count = 2;
+        let late_count = limits.check(&scenario, &play_scenario(&scenario, seed), Level::Safety).0.late_count;
+        assert_eq!(late_count, 0, "known bug: late entries beside two side valleys: seed {seed}");
+    }
+}
+
 /// These seeds draw scenarios that have often missed the deadline.
 #[test]
 #[should_panic(expected = "known bug: late entries in random scenarios")]
