@@ -74,9 +74,9 @@ impl GridTime {
     }
 }
 
-/// Returns the silence needed between two senders' frames. The frames then overlap at no receiver.
+/// Returns the silence needed between any two frames. They then overlap at no receiver, and one radio can send both.
 pub fn get_guard_us(radio: &RadioParameters) -> i64 {
-    radio.turnaround_us.max(MAX_PROPAGATION_US) + BASE_CLOCK_SPREAD_US + radio.jitter_us
+    radio.turnaround_us.max(radio.frame_gap_us).max(MAX_PROPAGATION_US) + BASE_CLOCK_SPREAD_US + radio.jitter_us
 }
 
 /// Returns the most by which a received frame's start may differ from the start of its window.

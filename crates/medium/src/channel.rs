@@ -136,7 +136,8 @@ impl Channel {
         self.stations[usize::from(node)].powered_since_us.is_some()
     }
 
-    /// Returns how many of `node`'s frames were dropped with [`TransmitError::Late`].
+    /// Returns how many of `node`'s frames were dropped with [`TransmitError::Late`], or started within
+    /// `frame_gap_us` of its previous frame.
     pub fn get_late_frame_count(&self, node: NodeIndex) -> u64 {
         self.stations[usize::from(node)].late_frame_count
     }
@@ -196,7 +197,7 @@ impl Channel {
         let entry = self.pending_frames.first_entry().filter(|entry| entry.key().0 <= now_us)?;
         let ((time_us, key), PendingFrame { signal, payload_bytes, variants }) = entry.remove_entry();
         self.stations[usize::from(signal.sender)].queued_frame_count -= 1;
-        let margin_us = self.radio.turnaround_us + self.max_delay_us;
+        let margin_us = self.radio.turnaround_us.max(self.radio.frame_gap_us) + self.max_delay_us;
         // Frames whose starts are further apart than this cannot affect each other.
         let interaction_range_us = self.radio.get_airtime_us(MAX_PAYLOAD_BYTES) + margin_us;
         while let Some(oldest) = self.signals.first_entry()
@@ -209,7 +210,13 @@ impl Channel {
             .filter(|(other_key, other)| **other_key != key && other.end_us > signal.start_us - margin_us)
             .map(|(_, other)| *other)
             .collect();
-        let receptions = self.draw_receptions(&signal, &variants, &nearby_signals);
+        // Such a frame still occupies the channel, so that a gap never weakens a hostile sender's interference.
+        let is_in_frame_gap = nearby_signals.iter().any(|other| {
+            other.sender == signal.sender && (0..self.radio.frame_gap_us).contains(&(signal.start_us - other.end_us))
+        });
+        self.stations[usize::from(signal.sender)].late_frame_count += u64::from(is_in_frame_gap);
+        let receptions =
+            if is_in_frame_gap { Vec::new() } else { self.draw_receptions(&signal, &variants, &nearby_signals) };
         let record = FrameRecord {
             start_us: signal.start_us,
             sender: signal.sender,

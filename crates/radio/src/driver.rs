@@ -19,7 +19,7 @@ pub struct ReceivedFrame {
 pub struct RadioStatus {
     /// Whether the radio answered recently. While it does not, all frames are lost.
     pub is_connected: bool,
-    /// The number of frames that the radio dropped because they were handed over too late.
+    /// The number of frames that the radio dropped because they were handed over too late, or too close to another.
     pub late_frame_count: u64,
     /// A bound on the error of [`Radio::read_clock_us`].
     pub clock_error_us: i64,
@@ -70,7 +70,8 @@ pub trait Radio: Send + Sync {
     fn get_wall_time_until(&self, deadline_us: i64) -> Duration;
 
     /// Queues `payload` to start at `start_us` on the radio's clock. The frame is dropped and counted unless it reaches
-    /// the radio at least [`MIN_LEAD_US`](crate::MIN_LEAD_US) earlier.
+    /// the radio at least [`MIN_LEAD_US`](crate::MIN_LEAD_US) earlier, and starts at least
+    /// [`frame_gap_us`](crate::RadioParameters::frame_gap_us) after the end of the radio's previous frame.
     fn transmit(&self, start_us: i64, payload: &[u8]) -> Result<(), RadioError>;
 
     /// Waits for the next frame, or returns `None` after `timeout` of wall time.

@@ -16,6 +16,8 @@ pub struct RadioParameters {
     pub turnaround_us: i64,
     /// The largest error of a receive timestamp, in either direction.
     pub jitter_us: i64,
+    /// The shortest time from the end of a radio's frame to the start of its next one. A closer frame is lost.
+    pub frame_gap_us: i64,
 }
 
 impl Default for RadioParameters {
@@ -26,7 +28,8 @@ impl Default for RadioParameters {
 
 impl RadioParameters {
     /// A typical sub-GHz FSK radio.
-    pub const DEFAULT: Self = Self { bit_rate: 50_000, overhead_bytes: 11, turnaround_us: 200, jitter_us: 20 };
+    pub const DEFAULT: Self =
+        Self { bit_rate: 50_000, overhead_bytes: 11, turnaround_us: 200, jitter_us: 20, frame_gap_us: 0 };
 
     /// Returns the duration of a frame that carries `payload_bytes`, rounded up.
     pub const fn get_airtime_us(&self, payload_bytes: usize) -> i64 {
@@ -43,7 +46,8 @@ impl RadioParameters {
         check_range("radio.bit_rate", self.bit_rate.into(), 38_400.0..=1e6)?;
         check_range("radio.overhead_bytes", self.overhead_bytes as f64, 0.0..=32.0)?;
         check_range("radio.turnaround_us", self.turnaround_us as f64, 0.0..=2_000.0)?;
-        check_range("radio.jitter_us", self.jitter_us as f64, 0.0..=1_000.0)
+        check_range("radio.jitter_us", self.jitter_us as f64, 0.0..=1_000.0)?;
+        check_range("radio.frame_gap_us", self.frame_gap_us as f64, 0.0..=3_000.0)
     }
 }
 
