@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{NodeIndex, PublicKey};
 use slotledger_ledger::{
-    AfterSequence, Balance, DecidedProposal, DepotView, FlagView, LotCode, LotView, PendingProposal, ProvisionalView,
-    RegisterRow, TransferView, WaybillView,
+    AfterSequence, Balance, DecidedProposal, DepotView, FlagView, LotCode, LotView, MessageView, PendingProposal,
+    ProvisionalView, RegisterRow, StockRequestView, TransferView, WaybillView,
 };
 use utoipa::ToSchema;
 
@@ -136,4 +136,18 @@ pub struct PendingProposals {
     pub next_publisher: Option<NodeIndex>,
     /// On the first page, the published proposals among the last 256 operations.
     pub decided: Vec<DecidedProposal>,
+}
+
+/// The reply to `GET /v1/requests`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StockRequests {
+    /// The requests by depot and age.
+    pub requests: Vec<StockRequestView>,
+}
+
+/// The reply to `GET /v1/messages`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Messages {
+    /// The messages, newest first.
+    pub messages: Vec<MessageView>,
 }

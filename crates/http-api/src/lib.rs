@@ -20,8 +20,8 @@ pub use entries::{
     Entries, EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict, create_bound_id, get_bound_depot,
 };
 pub use ledger::{
-    AtHeight, Balances, Depots, Flags, Households, Lots, PendingProposals, ProposalPrediction, ProvisionalChanges,
-    RecalledLots, Signer, Signers, Transfers, Waybills,
+    AtHeight, Balances, Depots, Flags, Households, Lots, Messages, PendingProposals, ProposalPrediction,
+    ProvisionalChanges, RecalledLots, Signer, Signers, StockRequests, Transfers, Waybills,
 };
 pub use notes::{NewNote, Note, Notes};
 pub use overview::{DepotCover, ExpiringLot, ItemCover, ItemTotal, OldWaybill, Overview};

@@ -161,6 +161,10 @@ pub enum Rejection {
     NotProvisional(u64),
     HouseholdChanged(Card),
     HouseholdHasCollected(Card),
+    DailyMessageLimit(usize),
+    TooManyRequests(usize),
+    HeldLot { lot: LotCode, sequence: u64 },
+    TooManyHolds(usize),
 }
 
 impl Rejection {

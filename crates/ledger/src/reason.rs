@@ -64,6 +64,12 @@ impl Rejection {
             Self::ExpiryMismatch { lot, expires_on } => format!("lot {lot} is recorded with expiry date {expires_on}"),
             Self::ExpiredLot { lot, expires_on } => format!("lot {lot} expired on {expires_on}"),
             Self::RecalledLot(lot) => format!("lot {lot} is recalled"),
+            Self::HeldLot { lot, sequence } => format!("lot {lot} is on hold at this depot since entry {sequence}"),
+            Self::TooManyHolds(limit) => format!("the depot has {limit} lots on hold; a supervisor must release one"),
+            Self::DailyMessageLimit(limit) => format!("the depot has sent its {limit} messages of today"),
+            Self::TooManyRequests(limit) => {
+                format!("the depot has {limit} open requests for stock; a supervisor must withdraw one")
+            }
             Self::TooManyLots(limit) => format!("a depot holds at most {limit} lots of one item"),
             Self::NotReversible(sequence) => format!(
                 "entry {sequence} of this depot cannot be reversed: it is too old, was not applied, \

@@ -59,9 +59,12 @@ pub enum Refusal {
     /// Its entry of this many bytes has no room for this name.
     #[error(
         "the entry needs {0} bytes, which leaves no room for the submitter {1:?} within the limit of {MAX_ENTRY_BYTES}; \
-         split its lines between two entries"
+         split its lines or its text between two entries"
     )]
     NoRoomForSubmitter(usize, String),
+    /// It is a message, and the depot's previous one has not committed.
+    #[error("the depot's previous message is still on its way; send this one after it has arrived")]
+    MessagePending,
     /// It contradicts the depot's stock or history.
     #[error("{0}")]
     Contradiction(String),

@@ -19,7 +19,7 @@ pub struct EntryArguments {
     /// A number of base units, or a number and a unit, such as 12.5 kg or 3 bags
     #[arg(num_args = 1..=2, value_names = ["QUANTITY", "UNIT"])]
     quantity: Option<Vec<String>>,
-    /// One line of a basket, a waybill or a late issue, such as "rice=12.5 kg"; repeat it for each line
+    /// One line of a basket, a waybill, a request or a late issue, such as "rice=12.5 kg"; repeat it for each line
     #[arg(long = "line", value_name = "ITEM=QUANTITY[@LOT]", value_parser = parse_line, conflicts_with = "item")]
     lines: Vec<LineRequest>,
     /// The household's card, as printed
@@ -82,6 +82,9 @@ pub struct EntryArguments {
     /// The number of persons who are registered, or who leave --household [default in a merge: all]
     #[arg(long, value_name = "PERSONS")]
     size: Option<u8>,
+    /// The text of a message: one line of at most 120 bytes
+    #[arg(long)]
+    text: Option<String>,
     /// A part of a signed operation; `admin submit` sends all parts by itself
     #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Fragment>(text))]
     fragment: Option<Fragment>,
@@ -117,6 +120,7 @@ impl EntryArguments {
             target_sequence: self.target_sequence,
             new_card: self.new_card,
             size: self.size,
+            text: self.text,
             fragment: self.fragment,
             ignore_later_counts: self.ignore_later_counts,
             after_sequence: self.after_sequence,
@@ -186,6 +190,11 @@ mod tests {
                 "confirm --counterparty 2 --waybill 9 --loss-reason stolen",
                 json!({"kind": "confirm", "lines": [], "counterparty": 2, "waybill": 9, "loss_reason": "stolen"}),
             ),
+            (
+                "request-stock rice 2 bags --counterparty 3",
+                json!({"kind": "request_stock", "lines": [{"item": "rice", "quantity": 50}], "counterparty": 3}),
+            ),
+            ("message --text Flooded", json!({"kind": "message", "text": "Flooded"})),
             ("return --waybill 9", json!({"kind": "return", "waybill": 9})),
             ("reverse --target-sequence 4", json!({"kind": "reverse", "target_sequence": 4})),
             ("flag --household 00123", json!({"kind": "flag", "household": 123})),

@@ -14,17 +14,20 @@ use slotledger_crypto::NodeIndex;
 
 pub(crate) use self::{
     bits::{FieldReader, FieldWriter},
-    codec::{CARD_ORDER, SHORT_CARD_BITS, read_card, write_card},
+    codec::{
+        CARD_ORDER, DEPOT_ORDER, ITEM_ORDER, SHORT_CARD_BITS, read_card, read_lines_and_depot, write_card,
+        write_lines_and_depot,
+    },
     facts::{Answers, CountFacts, CutOff, Facts, MAX_COUNTED_RANGES},
     submitter::{MAX_SUBMITTER_BYTES, Submitter},
-    validation::{check_card, is_valid_text},
+    validation::{check_card, check_lines, is_valid_text},
 };
 pub use self::{
     encoded::{DecodeError, EncodeError, EncodedEntry},
     lot_code::{LotCode, LotCodeError},
     occurred_on::{OccurredOn, OccurredOnError},
 };
-use crate::{Card, CardNumber, Date, HouseholdEntry, ItemIndex, RecipientIndex};
+use crate::{Card, CardNumber, Date, HouseholdEntry, ItemIndex, LotHold, Message, RecipientIndex, StockRequest};
 
 /// The largest encoded entry.
 pub const MAX_ENTRY_BYTES: usize = 128;
@@ -270,6 +273,12 @@ pub enum Entry {
         /// The true expiry date.
         expires_on: Date,
     },
+    /// The depot asks for goods.
+    StockRequest(StockRequest),
+    /// A text for other depots' staff.
+    Message(Message),
+    /// The depot stops issuing a lot.
+    LotHold(LotHold),
     /// A supervisor registers, splits or merges a household.
     Household(HouseholdEntry),
 }
@@ -280,6 +289,7 @@ impl Entry {
         let get_card_version = |card: Card| if card.is_released() { 1 } else { 2 };
         match *self {
             Self::DateAbstention | Self::ElapsedDay { .. } | Self::Household(_) => 4,
+            Self::StockRequest(_) | Self::Message(_) | Self::LotHold(_) => 4,
             Self::CorrectedCalendar { .. }
             | Self::Count { ignores_later_counts: true, .. }
             | Self::Reverse { ignores_later_counts: true, .. }
@@ -330,7 +340,10 @@ impl Entry {
             | Self::DateAbstention
             | Self::ElapsedDay { .. }
             | Self::CorrectedCalendar { .. }
-            | Self::Boot { .. } => false,
+            | Self::Boot { .. }
+            | Self::StockRequest(_)
+            | Self::Message(_)
+            | Self::LotHold(_) => false,
         }
     }
 
@@ -360,11 +373,14 @@ impl Entry {
             | Self::DateAbstention
             | Self::ElapsedDay { .. }
             | Self::CorrectedCalendar { .. }
-            | Self::Boot { .. } => None,
+            | Self::Boot { .. }
+            | Self::StockRequest(_)
+            | Self::Message(_)
+            | Self::LotHold(_) => None,
         }
     }
 
-    /// Returns the goods that the entry names.
+    /// Returns the goods that the entry moves or counts.
     pub fn get_lines(&self) -> &[Line] {
         match self {
             Self::Receive { line, .. }
@@ -387,7 +403,10 @@ impl Entry {
             | Self::DateAbstention
             | Self::ElapsedDay { .. }
             | Self::CorrectedCalendar { .. }
-            | Self::Boot { .. } => &[],
+            | Self::Boot { .. }
+            | Self::StockRequest(_)
+            | Self::Message(_)
+            | Self::LotHold(_) => &[],
         }
     }
 

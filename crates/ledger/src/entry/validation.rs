@@ -43,7 +43,10 @@ pub(super) fn validate_entry(entry: &Entry) -> Result<(), EncodeError> {
         }
         Entry::ReplaceCard { old_card: card, .. } | Entry::Flag(FlagTarget::Card(card)) => check_card(*card),
         Entry::Household(entry) => entry.validate(),
+        Entry::StockRequest(request) => request.validate(),
+        Entry::Message(message) => message.validate(),
         Entry::Admin(_)
+        | Entry::LotHold(_)
         | Entry::Reverse { .. }
         | Entry::Return { .. }
         | Entry::Flag(FlagTarget::Entry(_))
@@ -64,7 +67,7 @@ fn check_quantity(quantity: u64, minimum: u64) -> Result<(), EncodeError> {
 }
 
 /// `minimum` bounds both the number of lines and each quantity.
-fn check_lines(lines: &[Line], minimum: u8) -> Result<(), EncodeError> {
+pub(crate) fn check_lines(lines: &[Line], minimum: u8) -> Result<(), EncodeError> {
     if !(minimum.into()..=MAX_WAYBILL_LINES).contains(&lines.len()) {
         return Err(EncodeError::WaybillLineCountOutOfRange(lines.len()));
     }

@@ -57,6 +57,9 @@ impl Ledger {
             | Entry::ConfirmLines { .. }
             | Entry::WriteOff { .. }
             | Entry::Flag(_)
+            | Entry::StockRequest(_)
+            | Entry::Message(_)
+            | Entry::LotHold(_)
             | Entry::Admin(_)
             | Entry::Calendar { .. }
             | Entry::DateAbstention

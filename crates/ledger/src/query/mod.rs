@@ -4,8 +4,10 @@ mod date_reports;
 mod dates;
 mod depots;
 mod households;
+mod messages;
 mod proposals;
 mod register;
+mod stock_requests;
 mod waves;
 mod waybills;
 
@@ -16,14 +18,17 @@ pub use self::{
     date_reports::DateStatus,
     depots::{DepotStatus, DepotView, FlagView},
     households::{AllowanceView, CardStatus, HouseholdView},
+    messages::MessageView,
     proposals::{DecidedProposal, PendingProposal},
     register::{ProvisionalView, RegisterRow},
+    stock_requests::{FillView, StockRequestLineView, StockRequestView},
     waves::WaveView,
     waybills::{WaybillLineView, WaybillView},
 };
 use crate::{
     Date, DepotLimits, DepotWeight, ItemIndex, Ledger, LotCode, Officers, OperationResult, Proposal,
     RegistrationPolicy, UsableParcel,
+    rules::LotHolds,
     state::{Parcel, RecalledLots, Shipment, Stock, SuspendedDepot, Waybill, sum_quantities},
 };
 
@@ -63,6 +68,9 @@ pub struct LotView {
     pub is_expired: bool,
     /// Whether officers recalled it.
     pub is_recalled: bool,
+    /// The entry by which the depot has put it on hold, or null. Reversing that entry releases it.
+    #[serde(default)]
+    pub hold_sequence: Option<u64>,
     /// The depot's name.
     #[serde(default)]
     pub depot_name: String,
@@ -209,12 +217,14 @@ impl Ledger {
         self.state.scan::<Stock>(ids).flat_map(|((depot, item), stock)| self.describe_lots(depot, item, stock.parcels))
     }
 
-    /// Iterates over the stock of all depots without the recalled lots, by depot and item.
+    /// Iterates over the stock of all depots without the recalled and held lots, by depot and item.
     pub fn iter_usable_parcels(&self) -> impl Iterator<Item = UsableParcel> {
         self.state.scan::<Stock>((0, 0)..=(NodeIndex::MAX, ItemIndex::MAX)).flat_map(|((depot, item), stock)| {
             let recalled_lots = self.get_recalled_lots(item);
-            let parcels = stock.parcels.into_iter();
-            parcels.filter(move |parcel| parcel.lot_code().is_none_or(|code| !recalled_lots.contains(code))).map(
+            let holds: LotHolds = self.state.get(depot).unwrap_or_default();
+            let is_usable =
+                move |code: &LotCode| !recalled_lots.contains(code) && holds.find_sequence(item, code).is_none();
+            stock.parcels.into_iter().filter(move |parcel| parcel.lot_code().is_none_or(&is_usable)).map(
                 move |Parcel { lot, quantity }| UsableParcel {
                     depot,
                     item,
@@ -298,6 +308,7 @@ impl Ledger {
 
     fn describe_lots(&self, depot: NodeIndex, item: ItemIndex, parcels: Vec<Parcel>) -> Vec<LotView> {
         let recalled_lots = self.get_recalled_lots(item);
+        let holds: LotHolds = self.state.get(depot).unwrap_or_default();
         let describe_parcel = |parcel: Parcel| {
             parcel.lot.map(|lot| LotView {
                 depot,
@@ -308,6 +319,7 @@ impl Ledger {
                 expires_on: lot.expires_on,
                 is_expired: lot.expires_on < self.date(),
                 is_recalled: recalled_lots.contains(&lot.code),
+                hold_sequence: holds.find_sequence(item, &lot.code),
                 lot: lot.code,
             })
         };

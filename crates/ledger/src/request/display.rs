@@ -2,7 +2,8 @@
 
 use super::{EntryKind, EntryRequest, LineRequest};
 use crate::{
-    Beneficiary, Card, Catalog, EncodedEntry, Entry, FlagTarget, Genesis, Ledger, Line, card::get_register_index,
+    Beneficiary, Card, Catalog, EncodedEntry, Entry, FlagTarget, Genesis, Ledger, Line, LotHold, StockRequest,
+    card::get_register_index,
 };
 
 impl Ledger {
@@ -112,6 +113,13 @@ impl EntryRequest {
             },
             Entry::ReplaceCard { old_card, new_card } => {
                 Self { household: Some(old_card.into()), new_card: Some(new_card), ..Self::new(EntryKind::ReplaceCard) }
+            }
+            Entry::StockRequest(StockRequest { lines, counterparty }) => {
+                Self { counterparty, ..with_lines(EntryKind::RequestStock, lines) }
+            }
+            Entry::Message(message) => message.into_request(),
+            Entry::LotHold(LotHold { item, lot }) => {
+                Self { quantity: None, ..with_line(EntryKind::HoldLot, Line { item, quantity: 0, lot: Some(lot) }) }
             }
             Entry::Household(entry) => entry.to_request(),
             Entry::Calendar { date } | Entry::CorrectedCalendar { date } => {

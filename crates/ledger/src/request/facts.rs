@@ -78,6 +78,9 @@ impl EntryRequest {
             | EntryKind::Calendar
             | EntryKind::Boot
             | EntryKind::Flag
+            | EntryKind::RequestStock
+            | EntryKind::Message
+            | EntryKind::HoldLot
             | EntryKind::CorrectExpiry => return,
         }
         self.remove_general_answers();

@@ -79,6 +79,12 @@ pub enum EntryKind {
     SplitHousehold,
     /// `household`, `new_card`, (`size`).
     MergeHousehold,
+    /// `lines` or `item` and `quantity`; (`counterparty`).
+    RequestStock,
+    /// `text`, (`counterparty`).
+    Message,
+    /// `item`, `lot`.
+    HoldLot,
 }
 
 /// One line of a basket or a waybill.
@@ -111,7 +117,7 @@ pub struct EntryRequest {
     /// The household's card.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub household: Option<Card>,
-    /// The other depot of a transfer.
+    /// The other depot of a transfer, or the addressee of a request for stock or a message.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u16>)]
     pub counterparty: Option<NodeIndex>,
@@ -152,6 +158,9 @@ pub struct EntryRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(maximum = 255)]
     pub size: Option<u8>,
+    /// The text of a message: one line of at most 120 bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
     /// A part of a signed administrative operation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fragment: Option<Fragment>,
@@ -220,6 +229,7 @@ impl EntryRequest {
             target_sequence: None,
             new_card: None,
             size: None,
+            text: None,
             fragment: None,
             date: None,
             issued_on: None,
@@ -242,6 +252,7 @@ impl EntryRequest {
         use EntryKind::*;
         match self.kind {
             Receive | Issue | Basket | Transfer | Confirm | Flag => false,
+            RequestStock | Message | HoldLot => false,
             Return => self.counterparty.is_none(),
             Register | SplitHousehold | MergeHousehold => true,
             WriteOff | Count | Reverse | ReplaceCard | LateIssue | CorrectExpiry | Admin | Calendar | Boot => true,

@@ -3,7 +3,7 @@
 use super::{EntryKind, EntryRequest, LineRequest, QuantityError};
 use crate::{
     Beneficiary, Card, CardNumber, Catalog, EncodeError, EncodedEntry, Entry, FlagTarget, HouseholdEntry, Ledger, Line,
-    version::FACTS_RULE_VERSION,
+    LotHold, Message, StockRequest, version::FACTS_RULE_VERSION,
 };
 
 /// Returns the number by which entries name a card.
@@ -185,6 +185,16 @@ impl EntryRequest {
             },
             EntryKind::Register | EntryKind::SplitHousehold | EntryKind::MergeHousehold => {
                 Entry::Household(HouseholdEntry::take_fields(self, find_card)?)
+            }
+            EntryKind::RequestStock => Entry::StockRequest(StockRequest {
+                lines: self.take_lines(catalog)?,
+                counterparty: self.counterparty.take(),
+            }),
+            EntryKind::Message => Entry::Message(Message::take_fields(self)?),
+            EntryKind::HoldLot => {
+                let code = take_field(&mut self.item, kind, "item")?;
+                let item = catalog.find_item(&code).ok_or(RequestError::UnknownItem(code))?;
+                Entry::LotHold(LotHold { item, lot: take_field(&mut self.lot, kind, "lot")? })
             }
             EntryKind::Admin => Entry::Admin(take_field(&mut self.fragment, kind, "fragment")?),
             EntryKind::Calendar | EntryKind::Boot => return Err(RequestError::SystemKind(kind)),

@@ -224,9 +224,12 @@ impl Executor<'_> {
 
     /// Adds what remains of each item to a rejection for lack of allowance or of usable stock.
     fn add_remainders(&mut self, mut cause: Rejection, card: Option<CardNumber>, lines: &[Line]) -> Rejection {
-        use Rejection::{ExpiredLot, HouseholdLimit, InsufficientStock, RecalledLot};
+        use Rejection::{ExpiredLot, HeldLot, HouseholdLimit, InsufficientStock, RecalledLot};
         if self.has_released_rules()
-            || !matches!(cause, HouseholdLimit { .. } | InsufficientStock(_) | ExpiredLot { .. } | RecalledLot(_))
+            || !matches!(
+                cause,
+                HouseholdLimit { .. } | InsufficientStock(_) | ExpiredLot { .. } | RecalledLot(_) | HeldLot { .. }
+            )
         {
             return cause;
         }

@@ -20,8 +20,10 @@ mod household_changes;
 mod issues;
 mod last_counts;
 mod loads;
+mod lot_holds;
 mod lots;
 mod membership;
+mod messages;
 mod operations;
 mod preview;
 mod proposal_prediction;
@@ -35,6 +37,7 @@ mod released;
 mod reversal;
 mod settings;
 mod stock;
+mod stock_requests;
 mod transfers;
 mod undo_depots;
 mod version;
@@ -47,13 +50,19 @@ use slotledger_crypto::{Digest, NodeIndex, NodeSet, Scheme};
 
 pub(crate) use self::{
     allowances::Allowance,
+    lot_holds::LotHolds,
+    messages::MessageRecord,
     preview::Preview,
     reclassification::{Document, Order, Timing, UndecidedGoods},
+    stock_requests::{RequestLine, RequestRecord},
 };
 pub use self::{
     expected_lots::{ExpectedLot, UnexpectedExpiry},
+    lot_holds::LotHold,
+    messages::{MAX_DAILY_MESSAGES, MAX_MESSAGE_BYTES, Message},
     register_history::{EntryTime, HouseholdState, MemberMove, RegisterEntry, RegisterHistory},
     registration::{ChangeReference, HouseholdEntry, RegistrationPolicy},
+    stock_requests::{MAX_REQUEST_LINES, StockRequest},
 };
 use crate::{
     Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
@@ -334,6 +343,9 @@ impl<'a> Executor<'a> {
             Entry::Return { counterparty, waybill, .. } => self.execute_return(counterparty, waybill),
             Entry::Flag(target) => self.execute_flag(target, submitter_name),
             Entry::CorrectExpiry { item, lot, expires_on } => self.execute_correct_expiry(item, lot, expires_on),
+            Entry::StockRequest(request) => self.execute_stock_request(request, submitter_name),
+            Entry::Message(message) => self.record_message(message, submitter_name),
+            Entry::LotHold(hold) => self.execute_lot_hold(hold),
             Entry::WriteOff { line, .. } => self.execute_write_off(&line),
             Entry::Count { line, book_quantity, expires_on, reason, .. } if self.has_frozen_rules() => {
                 self.execute_frozen_count(&line, book_quantity, expires_on, reason)

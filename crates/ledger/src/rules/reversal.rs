@@ -43,7 +43,10 @@ impl Executor<'_> {
             self.undo_entry(sequence, record)?;
             self.depot_record.undo_log_bytes -= self.transaction.get_size::<UndoRecord>(id) + RECORD_OVERHEAD_BYTES;
             self.depot_record.undo_log_bytes -= delete_count_effects(&mut self.transaction, id);
-        } else if self.transaction.get::<Flag>(id).is_none() {
+        } else if self.transaction.get::<Flag>(id).is_none()
+            && !self.withdraw_request(sequence)
+            && !self.release_hold(sequence)
+        {
             self.undo_transfer(sequence)?;
         }
         self.close_flags(sequence);

@@ -267,7 +267,7 @@ impl Executor<'_> {
         Ok(parcels)
     }
 
-    /// Checks that `parcel` is neither recalled nor expired, on the entry's date, or else by the ledger's and the depot's own.
+    /// Checks that `parcel` is not recalled, on hold or expired: on the entry's date, or else by the ledger's and the depot's own.
     pub(super) fn check_usable(&self, item: ItemIndex, parcel: &Parcel) -> Result<(), Rejection> {
         let date = self.document.timing.occurred_on.to_date();
         self.check_usable_on(item, parcel, date.unwrap_or(self.globals.date.max(self.reported_date)))
@@ -281,7 +281,7 @@ impl Executor<'_> {
         if *expires_on < date {
             return Err(Rejection::ExpiredLot { lot: code.clone(), expires_on: *expires_on });
         }
-        Ok(())
+        self.check_not_held(item, code)
     }
 
     /// Records a movement for each parcel. `sign` is 1 for an increase and -1 for a decrease.

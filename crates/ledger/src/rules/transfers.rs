@@ -243,7 +243,7 @@ impl Executor<'_> {
         reasons.last()
     }
 
-    fn check_counterparty(&self, depot: NodeIndex) -> Result<(), Rejection> {
+    pub(super) fn check_counterparty(&self, depot: NodeIndex) -> Result<(), Rejection> {
         let is_valid = depot != self.depot && self.committee.members().contains(depot);
         is_valid.then_some(()).ok_or(Rejection::InvalidCounterparty(depot))
     }
@@ -280,6 +280,10 @@ impl Executor<'_> {
             self.transaction.put((sender, number), &WaybillRoute(((shipment.receiver, sender), cargos[0].item)));
         } else {
             self.transaction.put((sender, number), &shipment);
+        }
+        // Goods that come back were not sent in answer to a request.
+        if shipment.return_of.is_none() {
+            self.fill_requests(&shipment);
         }
         Ok(())
     }

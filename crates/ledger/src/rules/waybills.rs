@@ -33,6 +33,7 @@ impl Executor<'_> {
     /// Stores `shipment` after its goods changed, and deletes the sender's oldest closed one if there are too many.
     pub(super) fn put_shipment(&mut self, sender: NodeIndex, number: u64, shipment: &Shipment) {
         self.transaction.put((sender, number), shipment);
+        self.update_fills(sender, number, shipment);
         let ClosedShipments(mut numbers) = self.transaction.get(sender).unwrap_or_default();
         let was_full = numbers.len() == MAX_CLOSED_SHIPMENTS;
         numbers.retain(|&other| other != number);

@@ -16,6 +16,7 @@ use super::{
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
     Operation, OperationResult, Proposal, ReasonCode, RegistrationPolicy,
+    rules::{LotHolds, MessageRecord, RequestRecord},
 };
 
 /// The receiving depot, the sending depot and the item of a transfer.
@@ -116,6 +117,9 @@ define_tables! {
     MergedHousehold: CardNumber,
     LastMove: CardNumber,
     DailyChangeCount: NodeIndex,
+    RequestRecord: (NodeIndex, u64),
+    MessageRecord: (NodeIndex, u64),
+    LotHolds: NodeIndex,
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.

@@ -3,7 +3,7 @@
 use proptest::{collection::vec, option, prelude::*};
 use slotledger_ledger::{
     Beneficiary, Card, Date, DecodeError, EncodeError, EncodedEntry, Entry, FlagTarget, Fragment, HouseholdEntry, Line,
-    MAX_ENTRY_BYTES, MAX_QUANTITY, REGISTER_INDEX_BASE, ReasonCode,
+    LotHold, MAX_ENTRY_BYTES, MAX_QUANTITY, Message, REGISTER_INDEX_BASE, ReasonCode, StockRequest,
 };
 use strum::VariantArray;
 
@@ -33,6 +33,12 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
     prop_oneof![
         (beneficiary.clone(), vec(line.clone(), 1..=8), date.clone())
             .prop_map(|(beneficiary, lines, issued_on)| Entry::LateIssue { beneficiary, lines, issued_on }),
+        (line.clone(), option::of(index.clone())).prop_map(|(line, counterparty)| {
+            Entry::StockRequest(StockRequest { lines: vec![Line { lot: None, ..line }], counterparty })
+        }),
+        ("[a-zé<>]{1,60}", option::of(index.clone()))
+            .prop_map(|(text, counterparty)| Entry::Message(Message { text, counterparty })),
+        index.clone().prop_map(|item| Entry::LotHold(LotHold { item, lot: "K7".parse().unwrap() })),
         (vec(line.clone(), 1..9), index.clone(), option::of("[a-zé/0-9]{1,20}"))
             .prop_map(|(lines, counterparty, reference)| Entry::Convoy { lines, counterparty, reference }),
         (vec(line.clone(), 1..9), index.clone(), generate_integer(64), reason.clone()).prop_map(

@@ -15,6 +15,8 @@ use crate::shared::Shared;
 use crate::storage::{Reader, StorageError};
 
 const MAX_COUNTED_IDS: usize = 1000;
+/// About one commit.
+const MESSAGE_RETRY_AFTER_S: u32 = 5;
 
 /// The fields that submissions and predictions have beside those of their entry.
 #[derive(Deserialize, ToSchema)]
@@ -91,6 +93,7 @@ fn describe_refusal(shared: &Shared, view: &View, refusal: Refusal) -> Problem {
             Problem::new(StatusCode::PRECONDITION_REQUIRED, refusal).with_height(view.ledger.height())
         }
         Refusal::Core(SubmitError::QueueFull { retry_after_s }) => Problem::too_many_requests(refusal, retry_after_s),
+        Refusal::MessagePending => Problem::too_many_requests(refusal, MESSAGE_RETRY_AFTER_S),
         Refusal::Stale(StaleReason::NotRecovered) => Problem::not_recovered(shared),
         Refusal::Core(_) | Refusal::Stale(_) | Refusal::Superseded => Problem::unavailable(refusal),
     }

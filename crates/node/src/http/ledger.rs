@@ -5,8 +5,8 @@ use axum::response::Response;
 use serde::Deserialize;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{
-    AtHeight, Balances, Depots, Flags, Households, Lots, ProvisionalChanges, RecalledLots, Signer, Signers, Transfers,
-    Waybills,
+    AtHeight, Balances, Depots, Flags, Households, Lots, Messages, ProvisionalChanges, RecalledLots, Signer, Signers,
+    StockRequests, Transfers, Waybills,
 };
 use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView, ItemIndex};
 use utoipa::IntoParams;
@@ -95,6 +95,43 @@ pub(super) async fn get_flags(
 ) -> Result<Response, Problem> {
     let (head, depot) = (reading.create_reply(Flags { flags: Vec::new() }), filter.resolve_depot(&reading)?);
     stream_rows(head, "flags", own_rows!(reading.ledger.iter_flags(depot))).await
+}
+
+/// List the open and the latest filled requests for stock
+#[utoipa::path(get, path = "/v1/requests", params(DepotFilter, ReadParameters), responses(
+    (status = 200, description = "The requests that the depot has made or may fill", body = AtHeight<StockRequests>),
+    (status = 404, description = "No such depot"),
+))]
+pub(super) async fn get_stock_requests(
+    QueryParameters(filter): QueryParameters<DepotFilter>,
+    reading: ReadSnapshot,
+) -> Result<Response, Problem> {
+    let (head, depot) = (reading.create_reply(StockRequests { requests: Vec::new() }), filter.resolve_depot(&reading)?);
+    stream_rows(head, "requests", own_rows!(reading.ledger.iter_stock_requests(depot))).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct MessageParameters {
+    /// Omits the messages that committed up to this height.
+    after_height: Option<u64>,
+    /// The largest number of messages; all by default.
+    limit: Option<usize>,
+}
+
+/// List the last 32 messages of each depot
+#[utoipa::path(get, path = "/v1/messages", params(DepotFilter, MessageParameters, ReadParameters), responses(
+    (status = 200, description = "The messages from or for the depot, newest first", body = AtHeight<Messages>),
+    (status = 404, description = "No such depot"),
+))]
+pub(super) async fn get_messages(
+    QueryParameters(filter): QueryParameters<DepotFilter>,
+    QueryParameters(MessageParameters { after_height, limit }): QueryParameters<MessageParameters>,
+    reading: ReadSnapshot,
+) -> Result<Response, Problem> {
+    let (head, depot) = (reading.create_reply(Messages { messages: Vec::new() }), filter.resolve_depot(&reading)?);
+    let (after_height, limit) = (after_height.unwrap_or(0), limit.unwrap_or(usize::MAX));
+    stream_rows(head, "messages", own_rows!(reading.ledger.iter_messages(depot, after_height).take(limit))).await
 }
 
 /// List the depots with their names

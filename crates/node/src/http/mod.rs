@@ -72,6 +72,8 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(ledger::get_transfers))
         .routes(routes!(ledger::get_waybills))
         .routes(routes!(ledger::get_flags))
+        .routes(routes!(ledger::get_stock_requests))
+        .routes(routes!(ledger::get_messages))
         .routes(routes!(ledger::get_depots))
         .routes(routes!(ledger::get_lots))
         .routes(routes!(ledger::get_recalled_lots))

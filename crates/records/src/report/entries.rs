@@ -38,7 +38,7 @@ impl EntryRow {
     pub const COLUMNS: &str = "date,height,index,depot,sequence,outcome,kind,item,quantity,unit,household,counterparty,\
                                recipient,lot,expires_on,waybill,loss_reason,reason_code,book_quantity,target_sequence,\
                                new_card,issued_on,reference,submitted_by,depot_name,item_name,occurred_on,counted_on,\
-                               supplier,has_unbooked_documents,size";
+                               supplier,has_unbooked_documents,size,text";
 }
 
 /// Calls `write_rows` with consecutive entries of `month` and `depot`, or of all. It omits boot, calendar and admin entries.

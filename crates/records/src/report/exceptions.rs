@@ -42,6 +42,7 @@ pub enum ExceptionKind {
     Registration,
     HouseholdSplit,
     HouseholdMerge,
+    LotHold,
 }
 
 /// One exception, or one item and lot of it.
@@ -211,6 +212,7 @@ impl Classifier<'_> {
             Entry::Household(HouseholdEntry::Split { .. }) => HouseholdSplit,
             Entry::Household(HouseholdEntry::Merge { .. }) => HouseholdMerge,
             Entry::Flag(_) => Flag,
+            Entry::LotHold(_) => LotHold,
             Entry::CorrectExpiry { .. } => ExpiryCorrection,
             Entry::Confirm { .. } | Entry::ConfirmLines { .. } if has_loss => TransitLoss,
             Entry::Confirm { .. }
@@ -219,6 +221,8 @@ impl Classifier<'_> {
             | Entry::Receive { .. }
             | Entry::Transfer { .. }
             | Entry::Convoy { .. }
+            | Entry::StockRequest(_)
+            | Entry::Message(_)
             | Entry::Calendar { .. }
             | Entry::DateAbstention
             | Entry::ElapsedDay { .. }
@@ -325,6 +329,7 @@ fn describe_request(request: &EntryRequest) -> Option<String> {
             let size = request.size.map_or_else(|| "all".to_owned(), |size| size.to_string());
             format!("{size} of its persons moved to card {}", request.new_card?)
         }
+        EntryKind::HoldLot => format!("this lot of {} is on hold", request.item.as_ref()?),
         EntryKind::CorrectExpiry => format!("{} expires on {}", request.item.as_ref()?, request.expires_on?),
         _ => format!("waybill {}", request.waybill?),
     })

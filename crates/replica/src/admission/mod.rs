@@ -7,6 +7,7 @@ mod attempt;
 mod counted_ids;
 mod counts;
 mod duplicates;
+mod messages;
 mod preconditions;
 mod retry;
 mod series;
@@ -171,6 +172,7 @@ impl Replica {
     ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
         let Context { view, depot, ledger, clock, .. } = *context;
         let content = ledger.resolve_request(&draft.request)?;
+        messages::check_message(context, &self.queue, &content)?;
         let (draft, repetition_result) = match self.check_repetition(view, context.store, draft, clock) {
             // The question says that the entry would be recorded, which is false for a count that a later one supersedes.
             Err(error) if draft.request.kind == EntryKind::Count => (Cow::Borrowed(draft), Err(error)),

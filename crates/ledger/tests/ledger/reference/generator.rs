@@ -33,7 +33,7 @@ impl Generator {
         let expires_on = line["lot"].as_str().map(|lot| get_expiry_date(&lot.parse().unwrap()));
         let (counterparty, sequence) =
             (rng.random_range(0..4), ledger.get_next_sequence(depot).saturating_sub(rng.random_range(0..25)));
-        let (kind_index, loss_reason) = (rng.random_range(0..29), rng.random_bool(0.3).then_some("missing"));
+        let (kind_index, loss_reason) = (rng.random_range(0..32), rng.random_bool(0.3).then_some("missing"));
         let transfers = ledger.get_transfers(Some(depot));
         let sent_waybill = transfers.iter().filter(|it| it.sender == depot).choose(rng).map_or(0, |it| it.waybill);
         if let Some(transfer) = transfers.iter().filter(|it| it.receiver == depot && kind_index < 4).choose(rng) {
@@ -81,6 +81,12 @@ impl Generator {
                 let (new_card, size) = (self.cards.choose(rng), rng.random::<bool>().then_some(1));
                 vec![json!({"kind": "merge_household", "household": card, "new_card": new_card, "size": size})]
             }
+            29 => vec![
+                line,
+                json!({"kind": "request_stock", "lot": null, "counterparty": loss_reason.and(Some(counterparty))}),
+            ],
+            30 => vec![json!({"kind": "message", "text": "Road closed", "counterparty": counterparty})],
+            31 => vec![json!({"kind": "hold_lot", "item": "amoxicillin", "lot": rng.random_range(0..3).to_string()})],
             19 => vec![json!({"kind": "flag", "target_sequence": sequence})],
             20 => {
                 vec![json!({"kind": "correct_expiry", "item": "amoxicillin", "lot": "1", "expires_on": "2020-01-01"})]

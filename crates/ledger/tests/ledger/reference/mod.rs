@@ -145,7 +145,8 @@ impl Comparison {
         let is_reversed = matches!(entry, Entry::CorrectExpiry { .. }) || self.generator.rng.random_bool(0.2);
         let (expected_views, sequence) =
             (is_reversed.then(|| self.get_views()), self.fixture.ledger.get_next_sequence(depot));
-        if self.submit_entry(depot, entry) && is_reversed && !matches!(entry, Entry::Reverse { .. }) {
+        if self.submit_entry(depot, entry) && is_reversed && !matches!(entry, Entry::Reverse { .. } | Entry::Message(_))
+        {
             let is_applied =
                 self.submit_entry(depot, &Entry::Reverse { sequence, reason: None, ignores_later_counts: false });
             if !matches!(entry, Entry::Household(_)) {
@@ -163,6 +164,7 @@ impl Comparison {
             ledger.get_lots(None),
             ledger.get_transfers(None),
             ledger.get_flags(None),
+            Vec::from_iter(ledger.iter_stock_requests(None)),
             ledger.get_balances(None)
         ])
     }

@@ -46,9 +46,12 @@ pub fn list_search_keys(entry: &Entry) -> Vec<i64> {
         }
         &Entry::Flag(FlagTarget::Card(card)) => (&[], vec![card.into()]),
         &Entry::CorrectExpiry { item, .. } => return vec![get_item_key(item)],
+        Entry::LotHold(hold) => return vec![get_item_key(hold.item)],
+        Entry::StockRequest(request) => (&request.lines, Vec::new()),
         Entry::Return { .. } => return vec![NO_CARD_KEY],
         Entry::Reverse { .. }
         | Entry::Flag(FlagTarget::Entry(_))
+        | Entry::Message(_)
         | Entry::Admin(_)
         | Entry::Calendar { .. }
         | Entry::DateAbstention

@@ -112,6 +112,9 @@ impl<'a> History<'a> {
                         | EntryKind::Calendar
                         | EntryKind::Boot
                         | EntryKind::Flag
+                        | EntryKind::RequestStock
+                        | EntryKind::Message
+                        | EntryKind::HoldLot
                         | EntryKind::CorrectExpiry
                 )
                 || is_correction(submission)
