@@ -199,6 +199,20 @@ impl LoneDepot {
 }
 
 #[test]
+fn join_selects_exactly_one_radio() {
+    let depot = LoneDepot::create();
+    expect_failure(depot.run_join(0, "--sx1262"), "edit the file to change its radio");
+    fs::remove_file(depot.directory.path().join("node.toml")).unwrap();
+    expect_failure(depot.run_join(0, ""), "--sx1262 or --medium-address is required");
+    for _ in 0..2 {
+        expect_success(depot.run_join(0, "--sx1262"));
+        let config = depot.load_config();
+        let expected = (None, Some(Default::default()), slotledger_sx1262::RECOMMENDED_PARAMETERS);
+        assert_eq!((config.medium_address, config.sx1262, config.radio), expected);
+    }
+}
+
+#[test]
 fn running_node_follows_added_and_revoked_tokens() {
     let depot = LoneDepot::create();
     let config_path = depot.directory.path().join("node.toml");

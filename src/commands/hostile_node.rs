@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use slotledger_cluster::HostileInterceptor;
 use slotledger_node::{Server, wait_for_signal};
 
@@ -18,7 +19,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (config, _log_guard) = arguments.node.load_config_and_start_log()?;
-    let connector = super::node::create_connector(&config);
+    let connector = super::node::create_medium_connector(&config).context("a hostile node needs medium_address")?;
     let interceptor = HostileInterceptor::new(config.clone(), connector.clone(), arguments.assignment_path)?;
     Ok(Server::open(config)?.run_until(&connector, Box::new(interceptor), wait_for_signal())?)
 }

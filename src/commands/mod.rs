@@ -24,6 +24,7 @@ mod restore;
 mod scenario;
 #[cfg(feature = "simulation")]
 mod search;
+mod self_test;
 #[cfg(feature = "simulation")]
 mod sim;
 mod status;
@@ -45,6 +46,7 @@ pub enum Command {
     #[cfg(feature = "simulation")]
     HostileNode(hostile_node::Arguments),
     Medium(medium::Arguments),
+    SelfTest(self_test::Arguments),
     Keygen(keygen::Arguments),
     Genesis(genesis::Arguments),
     Token(token::Arguments),
@@ -79,6 +81,7 @@ impl Command {
             #[cfg(feature = "simulation")]
             Self::HostileNode(arguments) => hostile_node::run(arguments),
             Self::Medium(arguments) => medium::run(arguments),
+            Self::SelfTest(arguments) => self_test::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Genesis(arguments) => genesis::run(arguments),
             Self::Token(arguments) => token::run(arguments),

@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 use slotledger_medium::UdpConnector;
 use slotledger_node::{Config, configure_allocator};
+use slotledger_radio::RadioConnector;
+use slotledger_sx1262::Sx1262Connector;
 use tracing::Level;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
@@ -53,12 +55,16 @@ impl Arguments {
     }
 }
 
-pub fn create_connector(config: &Config) -> UdpConnector {
-    UdpConnector::new(&config.medium_address, config.index, config.radio)
+pub fn create_medium_connector(config: &Config) -> Option<UdpConnector> {
+    config.medium_address.as_ref().map(|address| UdpConnector::new(address, config.index, config.radio))
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (config, _log_guard) = arguments.load_config_and_start_log()?;
-    let connector = create_connector(&config);
-    Ok(slotledger_node::run(config, &connector)?)
+    let medium = create_medium_connector(&config).map(|medium| Box::new(medium) as Box<dyn RadioConnector>);
+    let connector = match config.sx1262.clone() {
+        Some(sx1262) => Box::new(Sx1262Connector::new(sx1262, config.radio, medium)),
+        None => medium.expect("a valid configuration has a radio"),
+    };
+    Ok(slotledger_node::run(config, &*connector)?)
 }

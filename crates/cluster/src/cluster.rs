@@ -13,6 +13,7 @@ use slotledger_crypto::NodeIndex;
 use slotledger_medium::{ChannelConfig, MAX_NODE_COUNT, MediumConfig, MediumServer};
 use slotledger_node::{Config, Role};
 use slotledger_radio::RadioParameters;
+use slotledger_sx1262::{ModelConfig, Sx1262Config};
 
 use crate::hostile::{ASSIGNMENT_FILE, write_assignment};
 use crate::ports::{choose_node_addresses, get_loopback_address};
@@ -40,6 +41,8 @@ pub struct ClusterOptions {
     pub channel: ChannelConfig,
     /// The timing of the radios.
     pub radio: RadioParameters,
+    /// If present, each honest node drives a model of the SX1262 on a host with this timing.
+    pub sx1262_model: Option<ModelConfig>,
     /// The medium's seed.
     pub seed: u64,
     /// Channel time per wall time.
@@ -58,6 +61,7 @@ impl ClusterOptions {
             base_port: 0,
             channel: ChannelConfig { loss, ..ChannelConfig::default() },
             radio: RadioParameters::DEFAULT,
+            sx1262_model: None,
             seed: rand::random(),
             time_scale,
             spare_radio_count: 8,
@@ -108,8 +112,9 @@ impl Cluster {
             let config_path = node_directory.join(NODE_CONFIG_FILE);
             let config = Config {
                 listen_address,
-                medium_address: manifest.medium_address.to_string(),
+                medium_address: Some(manifest.medium_address.to_string()),
                 radio: options.radio,
+                sx1262: options.sx1262_model.map(|model| Sx1262Config { model: Some(model), ..Default::default() }),
                 has_clock_chip: None,
                 commit_log_file: options.is_recorded.then(|| COMMIT_LOG_FILE.into()),
                 ..read_toml(&config_path)?

@@ -58,7 +58,7 @@ impl ClusterDirectory {
                 secret_key_file: get_key_paths(NODE_KEY_STEM.as_ref()).0,
                 data_dir: "data".into(),
                 listen_address: get_loopback_address(0),
-                medium_address: get_loopback_address(0).to_string(),
+                medium_address: Some(get_loopback_address(0).to_string()),
             };
             let directory = get_node_directory(&path, index);
             // The record stays unjoined until its first vote, so that `genesis join` can still deploy an unused key.

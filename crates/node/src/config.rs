@@ -14,6 +14,7 @@ use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
 use slotledger_http_api::Role;
 use slotledger_ledger::Genesis;
 use slotledger_radio::RadioParameters;
+use slotledger_sx1262::Sx1262Config;
 
 const MIN_TOKEN_LENGTH: usize = 16;
 /// The keys of `[options]` that earlier releases read. They are accepted and have no effect.
@@ -36,14 +37,18 @@ pub struct Config {
     /// The address of the HTTP API.
     #[serde(default = "Config::get_default_listen_address")]
     pub listen_address: SocketAddr,
-    /// The UDP address of the medium, as `host:port`.
-    pub medium_address: String,
+    /// The UDP address of the medium, as `host:port`. A node with a physical radio has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub medium_address: Option<String>,
     /// Whether the host's clock keeps time without power. By default it does if the kernel has a real-time clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub has_clock_chip: Option<bool>,
     /// The timing of the radios, which must be the same at every node.
     #[serde(default, skip_serializing_if = "RadioParameters::is_default")]
     pub radio: RadioParameters,
+    /// If present, the radio is an SX1262.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sx1262: Option<Sx1262Config>,
     /// A file to which the node appends `unix_us,height,block_hash,state_root` at startup and after the sync of each
     /// block, before any client learns of the block. It is meant for measurements and grows without bound.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -137,7 +142,7 @@ impl Config {
         let mut config: Self =
             toml::from_str(&read_secret_file(path)?).map_err(|error| ConfigError::invalid(path, error))?;
         config.validate_tokens().map_err(|cause| ConfigError::invalid(path, cause))?;
-        config.radio.validate().map_err(|error| ConfigError::invalid(path, error))?;
+        config.validate_radio().map_err(|cause| ConfigError::invalid(path, cause))?;
         config.source_path = Some(path.into());
         let directory = path.parent().unwrap_or(path);
         let required_paths =
@@ -169,6 +174,17 @@ impl Config {
     /// Reads `link_key_file`.
     pub fn load_link_key(&self) -> Result<LinkKey, ConfigError> {
         load_key(&self.link_key_file).map(|HexKey(bytes)| LinkKey(bytes))
+    }
+
+    fn validate_radio(&self) -> Result<(), String> {
+        self.radio.validate().map_err(|error| error.to_string())?;
+        self.sx1262.iter().try_for_each(|sx1262| sx1262.validate(&self.radio))?;
+        match (&self.medium_address, self.sx1262.as_ref().map(|sx1262| sx1262.model)) {
+            (None, None) => Err("the node has no radio; set medium_address, or add an [sx1262] table".into()),
+            (None, Some(Some(_))) => Err("[sx1262.model] needs medium_address".into()),
+            (Some(_), Some(None)) => Err("medium_address and [sx1262] select two radios; remove one".into()),
+            _ => Ok(()),
+        }
     }
 
     fn validate_tokens(&self) -> Result<(), String> {

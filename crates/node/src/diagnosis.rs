@@ -115,7 +115,7 @@ fn describe_condition(condition: DepotCondition) -> Option<(&'static str, &'stat
 /// `local_cause` is the result of [`describe_local_cause`].
 pub(crate) fn explain_state(state: Option<State>, status: &NodeStatus, local_cause: Option<String>) -> String {
     let Some(state) = state else {
-        return "The radio does not answer. Check medium_address and that the medium is running.".into();
+        return "The radio does not answer. Check its power and wires, or medium_address. The node's log names the cause.".into();
     };
     let local_cause = local_cause.or_else(|| describe_awaited_depots(status));
     let summary = (state != State::Stalled || local_cause.is_none()).then(|| summarize_state(state, status));

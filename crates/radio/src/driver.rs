@@ -51,12 +51,15 @@ pub enum RadioError {
     /// The radio is permanently unusable.
     #[error("the medium detached this radio: its power was cut, or another process attached with its node index")]
     Detached,
+    /// The host or the radio cannot keep the contract.
+    #[error("{0}")]
+    Unsuitable(String),
 }
 
 /// Powers on a radio.
 pub trait RadioConnector: Send + Sync {
-    /// Waits up to `timeout` of wall time for the radio to answer. The node calls this again after
-    /// [`RadioError::Timeout`] or [`RadioError::Io`], and never after a success.
+    /// Waits up to `timeout` of wall time for the radio to answer; a self-test may take longer. The node calls this
+    /// again after [`RadioError::Timeout`] or [`RadioError::Io`], and never after a success.
     fn connect(&self, timeout: Duration) -> Result<Arc<dyn Radio>, RadioError>;
 }
 

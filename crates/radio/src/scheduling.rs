@@ -3,18 +3,22 @@
 /// How soon a thread must run after it wakes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ThreadClass {
+    /// Drives a physical radio. It preempts every ordinary thread, if `RLIMIT_RTPRIO` permits that.
+    RealTime,
     /// Passes frames. It gets the shortest time slice, with which Linux 6.12 and later let it preempt other threads.
     LatencySensitive,
     /// Computes for milliseconds at a time. It preempts no other thread when it wakes.
     Batch,
 }
 
-/// Sets the class of the calling thread. This needs no privilege, and leaves the thread's CPU share unchanged.
+/// Sets the class of the calling thread. Only [`ThreadClass::RealTime`] needs a privilege, or changes the thread's CPU share.
 ///
 /// It does nothing if the kernel refuses, or if the operator has selected a policy, as with `chrt`.
 #[cfg(target_os = "linux")]
 pub fn set_thread_class(class: ThreadClass) {
     const MIN_TIME_SLICE_NS: u64 = 100_000;
+    /// Below the kernel's interrupt threads, which deliver the radio's edges.
+    const REAL_TIME_PRIORITY: u32 = 40;
 
     // SAFETY: `sched_attr` contains only integers.
     let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
@@ -23,9 +27,10 @@ pub fn set_thread_class(class: ThreadClass) {
     if result != 0 || attributes.sched_policy != libc::SCHED_OTHER as u32 {
         return;
     }
-    (attributes.sched_policy, attributes.sched_runtime) = match class {
-        ThreadClass::LatencySensitive => (libc::SCHED_OTHER as u32, MIN_TIME_SLICE_NS),
-        ThreadClass::Batch => (libc::SCHED_BATCH as u32, 0),
+    (attributes.sched_policy, attributes.sched_runtime, attributes.sched_priority) = match class {
+        ThreadClass::RealTime => (libc::SCHED_FIFO as u32, 0, REAL_TIME_PRIORITY),
+        ThreadClass::LatencySensitive => (libc::SCHED_OTHER as u32, MIN_TIME_SLICE_NS, 0),
+        ThreadClass::Batch => (libc::SCHED_BATCH as u32, 0, 0),
     };
     // SAFETY: the kernel reads `attributes.size` bytes, which `sched_getattr` has set to at most the struct's size.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };

@@ -29,6 +29,9 @@ pub struct Arguments {
     /// The medium's UDP port; node i serves HTTP on PORT + 1 + i. 0 selects free ports
     #[arg(long, value_name = "PORT", default_value_t = 0)]
     base_port: u16,
+    /// Run the SX1262 driver on a model of the chip; its self-test must accept the scenario's [radio] table
+    #[arg(long = "sx1262")]
+    has_sx1262: bool,
     /// Keep the nodes' keys, disks and logs in a directory cluster-* under the output directory
     #[arg(long)]
     keep_data: bool,
@@ -61,6 +64,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         base_port: arguments.base_port,
         channel: scenario.medium,
         radio: scenario.radio,
+        sx1262_model: arguments.has_sx1262.then(Default::default),
         seed: arguments.seed,
         time_scale: arguments.time_scale,
         spare_radio_count: 0,

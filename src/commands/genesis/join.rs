@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{PathBuf, absolute};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use slotledger_ceremony::files::read_json;
 use slotledger_ceremony::{
@@ -29,9 +29,12 @@ pub struct Arguments {
     /// This depot's .key file; the node reads it from this path
     #[arg(long = "secret-key", value_name = "FILE")]
     secret_key_path: PathBuf,
-    /// The medium's UDP address; required unless node.toml exists
+    /// The medium's UDP address; a new node.toml needs this or --sx1262
     #[arg(long, value_name = "HOST:PORT")]
     medium_address: Option<String>,
+    /// Write the [sx1262] and [radio] tables for an SX1262 that is wired as in the manual
+    #[arg(long = "sx1262", conflicts_with = "medium_address")]
+    has_sx1262: bool,
     /// The address of the HTTP API and the console [default: 127.0.0.1:7001]
     #[arg(long, value_name = "ADDRESS")]
     listen_address: Option<SocketAddr>,
@@ -57,6 +60,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config_path = arguments.output_directory.join(NODE_CONFIG_FILE);
     let is_new_config = !config_path.exists();
     if !is_new_config {
+        ensure!(
+            !arguments.has_sx1262 || Config::load(&config_path)?.sx1262.is_some(),
+            "{} exists without an [sx1262] table; edit the file to change its radio",
+            config_path.display()
+        );
         let settings = [
             ("genesis_file", Some(genesis_file.display().to_string())),
             ("secret_key_file", Some(secret_key_file.display().to_string())),
@@ -67,12 +75,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let settings = Vec::from_iter(settings.into_iter().filter_map(|(key, value)| Some((key, value?))));
         update_node_directory(&config_path, &genesis, index, &link_key, &settings)?;
     } else {
+        let has_radio = arguments.medium_address.is_some() || arguments.has_sx1262;
+        ensure!(has_radio, "--sx1262 or --medium-address is required for a new node.toml");
         let settings = NodeSettings {
             genesis_file,
             secret_key_file,
             data_dir: data_directory.unwrap_or("data".into()),
             listen_address: arguments.listen_address.unwrap_or_else(Config::get_default_listen_address),
-            medium_address: arguments.medium_address.context("--medium-address is required for a new node.toml")?,
+            medium_address: arguments.medium_address,
         };
         create_node_directory(&arguments.output_directory, index, &link_key, settings)?;
     }

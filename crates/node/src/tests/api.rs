@@ -301,7 +301,12 @@ fn reply_beyond_the_budget_is_serialized_while_it_is_sent() {
     parameters.catalog.items =
         Vec::from_iter((0..1024).map(|index| Item { code: format!("i{index}"), ..item.clone() }));
     let genesis = Genesis::from_parameters(parameters).unwrap();
-    let config = create_config(depot.directory.path(), &genesis, 1, depot.config.medium_address.parse().unwrap());
+    let config = create_config(
+        depot.directory.path(),
+        &genesis,
+        1,
+        depot.config.medium_address.as_ref().unwrap().parse().unwrap(),
+    );
     let node = RunningNode::start(&config);
     let [balances, overview] = ["balances", "overview"].map(|name| {
         // The previous reply may still hold the budget.

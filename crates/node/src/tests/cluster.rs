@@ -228,7 +228,7 @@ fn node_without_the_ledgers_rules_names_them_and_marks_reads_stale() {
     let announcement = EncodedEntry::announce_rule_version(RULE_VERSION as u8 + 1);
     depot.append_block([0, 2, 3].map(|sender| (sender, vec![announcement.clone()])).into());
     depot.restore_blocks().unwrap();
-    let node = RunningNode::start(&Config { medium_address: medium.local_address().to_string(), ..depot.config });
+    let node = RunningNode::start(&Config { medium_address: Some(medium.local_address().to_string()), ..depot.config });
     wait_until(|| node.send_get("/v1/status").json["state"] == "diverged");
     node.send_get("/v1/balances").assert_problem(503, &format!("block 2 follows rule version {}", RULE_VERSION + 1));
     assert_eq!(node.send_get("/v1/balances?allow_stale=true").json["stale"], true);

@@ -61,7 +61,8 @@ pub fn create_config(directory: &Path, genesis: &Genesis, index: NodeIndex, medi
         link_key_file: "link.key".into(),
         data_dir: "data".into(),
         listen_address: ([127, 0, 0, 1], 0).into(),
-        medium_address: medium_address.to_string(),
+        medium_address: Some(medium_address.to_string()),
+        sx1262: None,
         radio: Default::default(),
         commit_log_file: None,
         has_clock_chip: None,
@@ -178,7 +179,8 @@ impl RunningNode {
         let address = server.local_address();
         let (stop_sender, stop_receiver) = oneshot::channel();
         let shutdown = async { stop_receiver.await.or(Ok(())) };
-        let connector = slotledger_medium::UdpConnector::new(&config.medium_address, config.index, config.radio);
+        let connector =
+            slotledger_medium::UdpConnector::new(config.medium_address.as_ref().unwrap(), config.index, config.radio);
         let thread = thread::spawn(move || server.run_until(&connector, Box::new(NullInterceptor), shutdown));
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent();
         Self { address, agent, stop_sender, thread }

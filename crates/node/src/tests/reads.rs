@@ -423,7 +423,7 @@ fn pending_entry_waits_at_a_node_whose_new_key_has_not_committed_yet() {
     depot.store_blocks();
     store_pending_submission(&depot, 1, "a", &depot.encode_entry(create_issue(1)));
     let new_directory = depot.directory.path().join("new-key");
-    let medium_address = depot.config.medium_address.parse().unwrap();
+    let medium_address = depot.config.medium_address.as_ref().unwrap().parse().unwrap();
     depot.config.secret_key_file = create_config(&new_directory, &depot.genesis, 60, medium_address).secret_key_file;
     assert_eq!(depot.read_path("/v1/entries/a?")["status"], "pending");
 }
@@ -484,8 +484,12 @@ fn days_of_cover_omit_the_date_of_the_upgrade_from_release_0_1_0() {
     let mut depot = Depot::new();
     let source = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata/release-0.1.0");
     depot.genesis = serde_json::from_slice(&std::fs::read(source.join("genesis.json")).unwrap()).unwrap();
-    depot.config =
-        create_config(depot.directory.path(), &depot.genesis, 0, depot.config.medium_address.parse().unwrap());
+    depot.config = create_config(
+        depot.directory.path(),
+        &depot.genesis,
+        0,
+        depot.config.medium_address.as_ref().unwrap().parse().unwrap(),
+    );
     copy_directory(&source.join("data"), &depot.config.data_dir);
     depot.ledger = open_storage(&depot).unwrap().ledger;
     let reader = Reader::open(&depot.config.data_dir).unwrap();
