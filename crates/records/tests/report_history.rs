@@ -484,6 +484,40 @@ fn any_wrong_dates_that_officers_undo_leave_the_months() {
 }
 
 #[test]
+fn wrong_dates_that_their_blocks_defer_leave_the_months() {
+    let create_issue = |item, quantity| json!({"kind": "issue", "item": item, "quantity": quantity, "household": 18});
+    for deferred_mask in 0..8 {
+        let mut chain = create_chain(RULE_VERSION);
+        let issue_diesel = |chain: &mut Chain<_>, quantity: u64| {
+            let issue = json!({"kind": "issue", "item": "diesel", "quantity": quantity, "recipient": "clinic-1"});
+            chain.apply_request(0, "amina", issue);
+        };
+        for (date, quantity) in [("2025-02-10", 10), ("2025-03-12", 20), ("2025-04-11", 30)] {
+            chain.append_date(parse_date(date));
+            issue_diesel(&mut chain, quantity);
+        }
+        for (index, date) in ["2025-01-20", "2025-03-12", "2025-04-11"].map(parse_date).into_iter().enumerate() {
+            if date < chain.ledger().date() {
+                chain.append_date(date);
+            }
+            let is_deferred = deferred_mask >> index & 1 == 1;
+            let mut entries = chain.sign_proposal(Operation::SetDate(date), 0);
+            let request = serde_json::from_value(create_issue("rice", 1)).unwrap();
+            entries.extend(is_deferred.then(|| (1, chain.ledger().resolve_request(&request).unwrap())));
+            chain.append_entries(entries, true);
+            assert_eq!(chain.ledger().date() != date, is_deferred);
+            issue_diesel(&mut chain, 1);
+        }
+        let archive = open_archive(chain);
+        let quantities = ["2025-02", "2025-03", "2025-04"].map(|month| {
+            let rows = build_monthly_report(&archive, month.parse().unwrap(), Some(0)).unwrap().rows;
+            rows.into_iter().find(|row| row.item == "diesel").unwrap().issued
+        });
+        assert_eq!(quantities, [10, 20, 33], "deferred_mask {deferred_mask:03b}");
+    }
+}
+
+#[test]
 fn exceptions_list_moved_stock_under_its_source() {
     let mut chain = Chain::new(Vec::new(), &create_genesis(5, Vec::new()));
     chain.append_stock_move(2, 1);

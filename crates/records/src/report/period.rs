@@ -1,6 +1,7 @@
 //! Selects the segments of a calendar month.
 
 use std::{
+    collections::BTreeSet,
     fmt,
     io::{Read, Seek},
     ops::Range,
@@ -173,11 +174,21 @@ fn list_mistaken_ranges(
     // Time passes in steps of one day.
     let step_indexes = change_indexes.iter().filter(|&&index| dates[index] != dates[index - 1].add_days(1));
     let segments = scanner.archive.segments();
-    let operation_heights =
-        scanner.collect(step_indexes.map(|index| index - 1), Some(&may_have_event), |committed, heights| {
-            heights.extend(matches!(committed.entry, Entry::Admin(_)).then_some(committed.position.height));
-        })?;
-    let is_by_officers = |index: usize| operation_heights.binary_search(&segments[index - 1].first_height).is_ok();
+    let segment_indexes = BTreeSet::from_iter(step_indexes.clone().flat_map(|index| index.saturating_sub(2)..*index));
+    let entries = scanner.collect(segment_indexes, Some(&may_have_event), |committed, entries| {
+        let is_operation = matches!(committed.entry, Entry::Admin(_));
+        entries
+            .extend((is_operation || committed.entry.is_dated()).then_some((committed.position.height, is_operation)));
+    })?;
+    // A block with a dated entry defers the officers' change to the next block.
+    let blocks = entries.chunk_by(|left, right| left.0 == right.0).filter(|block| block.iter().any(|it| it.1));
+    let effective_heights = BTreeSet::from_iter(
+        blocks.flat_map(|block| block.iter().map(|&(height, is_operation)| height + u64::from(!is_operation))),
+    );
+    let officer_indexes = BTreeSet::from_iter(
+        step_indexes.filter(|&&index| effective_heights.contains(&segments[index - 1].first_height)),
+    );
+    let is_by_officers = |index: usize| officer_indexes.contains(&index);
     let mut ranges = Vec::new();
     for (position, &start_index) in change_indexes.iter().enumerate() {
         let old_date = dates[start_index - 1];

@@ -140,14 +140,18 @@ impl<W: Write> Chain<W> {
 
     /// As [`Chain::append_proposal`], but the ledger may reject it.
     pub fn submit_proposal(&mut self, operation: Operation, effective_height: u64) {
+        self.append_entries(self.sign_proposal(operation, effective_height), true);
+    }
+
+    /// Returns the entries with which depot 0 submits `operation`.
+    pub fn sign_proposal(&self, operation: Operation, effective_height: u64) -> Vec<(NodeIndex, EncodedEntry)> {
         let (view, chain_id) = (self.ledger().get_admin_view(), self.ledger().chain_id());
         let proposal = Proposal { nonce: view.next_nonce, effective_height, operation };
         let officer_key = create_key(OFFICER_SEED);
         let signature = (officer_key.public_key(), Scheme::bls().sign(&officer_key, &proposal.get_message(&chain_id)));
         let requests =
             proposal.attach_signatures(&chain_id, &view.officers, &[signature]).unwrap().to_requests().unwrap();
-        let entries = requests.iter().map(|request| (0, request.resolve(self.ledger().catalog()).unwrap())).collect();
-        self.append_entries(entries, true);
+        requests.iter().map(|request| (0, request.resolve(self.ledger().catalog()).unwrap())).collect()
     }
 
     /// Appends a block in which `depot` publishes `operations`, and returns the entries of their approval.
