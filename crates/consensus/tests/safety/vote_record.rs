@@ -218,6 +218,23 @@ fn a_hostile_member_cannot_speak_for_the_depot_with_a_later_block() {
     assert_eq!(list_awaited_depots(&script), [PEERS[2]]);
 }
 
+/// `PEERS[0]` has recorded the signatures of the upgrade's stall; see `journal/absent-depots.md`.
+#[test]
+#[should_panic(expected = "known bug: replayed signed heights permit a vote at a decided height")]
+fn a_replay_of_signed_heights_does_not_permit_a_vote_at_a_decided_height() {
+    let mut script = Script::new();
+    let (backup, ledger) = (create_legacy_disk(&script), script.get_ledger());
+    let recorded_aggregate = sign_last_block(&script, &PEERS, &ledger);
+    let [committed, other] = Script::create_siblings(&ledger);
+    assert_eq!(script.poll_finalize(&committed, 1, None), Ok(()));
+    script.host.disk = backup;
+    script.restart_into_stall();
+    deliver_height_proof(&mut script, PEERS[0], recorded_aggregate);
+    script.wait_for_stall();
+    let vote = script.poll_notarize(&other, 2);
+    assert_eq!(vote, INELIGIBLE, "known bug: replayed signed heights permit a vote at a decided height");
+}
+
 #[test]
 fn a_node_signs_its_last_block_only_on_request_in_a_stall() {
     for (is_stalled, is_requested) in [(true, true), (true, false), (false, true)] {
