@@ -1,17 +1,16 @@
-# An old book quantity that recurs repeats a count
+# A book quantity does not tell when goods were counted
 
-Recorded by the project. The ledger shows 100,000, a count finds 100 missing, the stock returns to 100,000, and eight days later a count
-sheet from before all that is entered. Its figure was taken for the later reading, so the 100 were subtracted twice.
+A count may carry `book_quantity`, the ledger's figure on its sheet. The node took the count's time from that figure, and was wrong three ways.
 
-## Failed attempt
+| Trigger | Attempt | Result |
+|---|---|---|
+| The figure recurs, and an old sheet is entered eight days later | Compare readings of 35 days instead of 7, if a standing count found the same difference | It refused a current count of a tank that is refilled to one level and loses 2 l each time. Undone. |
+| The same | Ask whenever the ledger has shown the figure more than once | Kept |
+| An entry was pending when the figure was read | Record each read of the stock at the node, and ask about the entries that were pending then | It missed a read at another depot's node, if this node had shown the figure earlier |
+| The same | Ask about each entry that was accepted before the figure changed | Not built. A node that lags, or a page that stays open, shows the figure for any time after that. |
 
-Readings of the last 35 days, instead of 7, were compared if a standing count had found the same difference. That refused the sheet above.
-A model acting as tester then showed that it also refuses a current count of a tank that is refilled to one level and loses the same
-2 l each time, so it was undone.
+**Decision.** The figure is only a lower bound: the count is no older than the ledger's first showing of it. The node asks once about all entries of
+those goods since, unless their dates precede that. The record of reads is deleted, with its calls in four routes and a field of each submission.
 
-## Why it stays open
-
-The same request and the same history also come from an ordinary count that was taken a minute ago and found a new loss: where goods are
-replenished, figures and differences recur. Only the submitter knows, and states it with `after_sequence`, as the console does.
-
-The expected failure is `book_quantity_that_is_older_than_7_days_and_recurs_does_not_repeat_a_count` in `crates/ledger/tests/ledger/book_quantities.rs`.
+**Cost.** A program that sends only `book_quantity` gets `counted_entries` whenever the goods have moved since, and `newer_count` where it used to be
+refused as superseded. `after_sequence`, which the console and the sheets send, has no such question.

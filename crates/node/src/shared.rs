@@ -77,14 +77,6 @@ impl Shared {
         self.replica.lock().find_lag_reason(view, status, self.driver.read_clock_us()?)
     }
 
-    /// Records that a reply shows the stock in `ledger` of `depot`, or of all depots.
-    pub fn record_stock_read(&self, ledger: &Ledger, depot: Option<NodeIndex>) {
-        if depot.is_none_or(|depot| depot == self.config.index) {
-            let view = self.view.borrow().clone();
-            self.replica.lock().record_stock_read(&view, ledger);
-        }
-    }
-
     /// Keeps the replica and the view up to date with the core. Returns only on a failure.
     pub async fn run_reviews(&self) -> Result<Infallible, StorageError> {
         tokio::select! {

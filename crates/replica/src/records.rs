@@ -48,8 +48,7 @@ impl Submission {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.submitted_unix_ms.to_le_bytes()).update(self.id.as_deref().unwrap_or("").as_bytes());
         let checksum = u32::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        let (sequence, date) = self.context.accepted_at.map(|it| (it.first_pending_sequence, it.date)).unzip();
-        Acceptance { ticket: self.ticket, checksum, first_pending_sequence: sequence.unwrap_or(0), date }
+        Acceptance { ticket: self.ticket, checksum, date: self.context.accepted_at.map(|it| it.date) }
     }
 }
 
@@ -70,8 +69,6 @@ pub struct SubmissionContext {
 /// The state of the ledger and the queue when a submission was accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AcceptedAt {
-    /// The depot's first sequence number that had not committed.
-    pub first_pending_sequence: u64,
     /// The sequence number that the entry gets if only the clients' pending entries commit before it.
     pub sequence: u64,
     /// The ledger's date.

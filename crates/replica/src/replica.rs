@@ -4,7 +4,6 @@ use slotledger_core_api::{PeerProblem, State, Status, SubmitError, Ticket};
 use slotledger_http_api::DateJump;
 use slotledger_ledger::{Catalog, EncodedEntry, ItemHistory, RuleAnnouncer};
 
-use crate::admission::StockReads;
 use crate::calendar::{Calendar, HostClock, LedgerState, PendingEntry, Review};
 use crate::lag::LagMonitor;
 use crate::queue::{NewSubmission, SubmissionQueue};
@@ -63,7 +62,6 @@ pub struct Replica {
     pub(crate) is_downtime_overnight: Option<bool>,
     /// The last answer to the question `date_jump`.
     pub(crate) date_jump: Option<DateJump>,
-    pub(crate) stock_reads: StockReads,
     announcer: RuleAnnouncer,
     /// The monotonic time of the last report of the ready depots.
     readiness_us: Option<i64>,
@@ -82,7 +80,6 @@ impl Replica {
             calendar: Calendar::default(),
             is_downtime_overnight: None,
             date_jump: None,
-            stock_reads: StockReads::default(),
             announcer: RuleAnnouncer::default(),
             readiness_us: None,
             lag_monitor: LagMonitor::default(),

@@ -1,6 +1,6 @@
 //! Finds the position of a count among its depot's entries.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 
 use serde_json::json;
 
@@ -34,8 +34,6 @@ pub(super) struct Window {
 /// A time during which the ledger showed one figure.
 #[derive(Clone, Copy)]
 struct Reading {
-    /// The number of entries that had committed when it began.
-    start_sequence: u64,
     /// The sequence number of the entry that ended it, or after the last committed one.
     end_sequence: u64,
     dates: (Date, Date),
@@ -64,17 +62,11 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             (Some(after_sequence), ..) => self.read_sheet_window(line, after_sequence, dates)?,
             (None, Some(_), _) => self.read_window(line, None, dates)?,
             (None, None, Some(quantity)) => {
-                let Reading { start_sequence, end_sequence, dates } = self.find_reading(line, quantity)?;
-                // A figure that this node has not shown in this boot may have been read at any moment.
-                let ticket = self.history.find_last_read_ticket(start_sequence..=end_sequence).unwrap_or(u64::MAX);
-                let mut window = self.read_window(line, Some(end_sequence), Some(dates))?;
-                let may_have_been_pending = |entry: &&PastEntry| {
-                    entry.acceptance.is_none_or(|it| it.first_pending_sequence <= end_sequence && it.ticket <= ticket)
-                };
-                if let Some(entry) = window.entries.iter().chain(self.queued_entries).rfind(may_have_been_pending) {
-                    window.uncertain_end_sequence = entry.sequence + 1;
-                }
-                window
+                // The figure may be from a node that lacked later entries, so it is only a lower bound of the cut-off.
+                let Reading { end_sequence, dates: (first_date, _) } = self.find_reading(line, quantity)?;
+                let dates = (first_date.min(self.ledger.date()), self.ledger.date());
+                let uncertain_end_sequence = self.ledger.get_next_sequence(self.depot);
+                Window { uncertain_end_sequence, ..self.read_window(line, Some(end_sequence), Some(dates))? }
             }
             (None, None, None) => return Ok(None),
         }))
@@ -159,7 +151,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let mut add_stock_moves = |search: &mut ReadingSearch, first_sequence| {
             while let Some(change) = stock_moves.pop_if(|change| change.end_sequence >= first_sequence) {
                 let date = ledger.correct_date(change.date.date, change.date.epoch);
-                search.add_change(change.end_sequence..change.end_sequence, date, change.get_change());
+                search.add_change(change.end_sequence, date, change.get_change());
             }
         };
         let mut first_sequence = search.end.0;
@@ -172,7 +164,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                 let is_adjustment = |movement: &Movement| movement.kind == MovementKind::CountAdjustment;
                 let is_reclassified = entry.iter_movements(line).any(|it| is_adjustment(it) && it.quantity != 0);
                 if change != 0 || !is_reclassified {
-                    search.add_change(entry.sequence..entry.sequence + 1, entry.date, change);
+                    search.add_change(entry.sequence, entry.date, change);
                 }
             }
             if search.readings.len() < MAX_READINGS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
@@ -180,7 +172,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         if search_end == SearchEnd::Complete && search.readings.len() < MAX_READINGS {
             add_stock_moves(&mut search, 0);
         }
-        search.end_reading(0, ledger.state.globals.start_date);
+        search.end_reading(ledger.state.globals.start_date);
         // A figure from before the last count would make this one superseded.
         let last_count = executor.find_last_count(self.depot, line.item, lot);
         let is_complete = search_end == SearchEnd::Complete
@@ -218,7 +210,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             Answer::new(label, create_fields(self.queue.get_position_before(entry.sequence), entry.date))
         });
         let earlier_readings = readings.iter().filter(|reading| reading.end_sequence < committed_end);
-        let earlier_answers = earlier_readings.map(|&Reading { end_sequence, dates: (_, date), .. }| {
+        let earlier_answers = earlier_readings.map(|&Reading { end_sequence, dates: (_, date) }| {
             let label = format!("Before entry {end_sequence} of {}", date.format_day_and_month());
             Answer::new(label, create_fields(self.queue.get_position_before(end_sequence), date))
         });
@@ -238,16 +230,16 @@ struct ReadingSearch {
 }
 
 impl ReadingSearch {
-    /// Adds the change that precedes those already added. `sequences` has its entry, and is empty for a stock move.
-    fn add_change(&mut self, sequences: Range<u64>, date: Date, change: i128) {
-        self.end_reading(sequences.end, date);
-        (self.level, self.end) = (self.level - change, (sequences.start, date));
+    /// Adds the change that precedes those already added. `sequence` is that of its entry, or of the next one for a stock move.
+    fn add_change(&mut self, sequence: u64, date: Date, change: i128) {
+        self.end_reading(date);
+        (self.level, self.end) = (self.level - change, (sequence, date));
     }
 
-    fn end_reading(&mut self, start_sequence: u64, first_date: Date) {
+    fn end_reading(&mut self, first_date: Date) {
         if self.level == self.book_quantity {
             let (end_sequence, last_date) = self.end;
-            self.readings.push(Reading { start_sequence, end_sequence, dates: (first_date.min(last_date), last_date) });
+            self.readings.push(Reading { end_sequence, dates: (first_date.min(last_date), last_date) });
         }
     }
 }

@@ -1,9 +1,6 @@
 //! A depot's past entries, which only its node stores.
 
-use std::{
-    convert::Infallible,
-    ops::{ControlFlow, RangeInclusive},
-};
+use std::{convert::Infallible, ops::ControlFlow};
 
 use slotledger_crypto::NodeIndex;
 
@@ -38,8 +35,6 @@ pub struct Acceptance {
     pub ticket: u64,
     /// Distinguishes it from an equal entry that takes its position after the disk is restored.
     pub checksum: u32,
-    /// The first sequence number that had not committed, or 0 if that is not recorded.
-    pub first_pending_sequence: u64,
     /// The ledger's date, if that is recorded.
     pub date: Option<Date>,
 }
@@ -56,12 +51,6 @@ pub trait DepotHistory {
         end_sequence: u64,
         visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
     ) -> Result<bool, Self::Error>;
-
-    /// Returns the last ticket that the node had given out when it last showed the depot's stock with a number of
-    /// committed entries in `end_sequences`. Returns `None` if it has no record of such a read.
-    fn find_last_read_ticket(&self, _end_sequences: RangeInclusive<u64>) -> Option<u64> {
-        None
-    }
 }
 
 /// A complete history, oldest first.

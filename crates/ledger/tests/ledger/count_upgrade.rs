@@ -157,12 +157,13 @@ fn count_that_a_later_one_has_confirmed_keeps_the_stock_when_it_is_reversed() {
 fn sheet_from_before_a_count_of_an_earlier_version_asks() {
     for rule_version in [1, 2, 3] {
         let mut valley = Valley::with_rule_version(rule_version);
-        let count = merge_fields(create_old_count(99_990), json!({"book_quantity": valley.read_stock(0)}));
+        let count = merge_fields(create_old_count(99_990), json!({"book_quantity": valley.get_rice(0)}));
         valley.apply_unprepared(0, create_movement(-1));
         valley.apply_unprepared(0, count.clone());
         upgrade_rules(&mut valley);
         let count = merge_fields(count, json!({"has_unbooked_documents": false}));
-        assert_eq!(valley.list_answered_stocks(0, &count, "newer_count"), [99_989]);
+        let count = valley.add_answer(0, count, "newer_count", 0);
+        assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [99_990, 99_989]);
         assert_eq!(
             valley.compute_stock(0, merge_fields(create_count(99_980), json!({"book_quantity": 99_989}))),
             99_980

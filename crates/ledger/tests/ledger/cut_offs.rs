@@ -24,22 +24,21 @@ fn create_started_valley() -> Valley {
 }
 
 /// Returns the cut-off of depot 0's present state, as a sheet gives it and as the ledger's figure.
-fn list_cut_offs(valley: &mut Valley) -> [Value; 2] {
-    [valley.open_sheet(0), json!({"book_quantity": valley.read_stock(0)})]
+fn list_cut_offs(valley: &Valley) -> [Value; 2] {
+    [valley.open_sheet(0), json!({"book_quantity": valley.get_rice(0)})]
 }
 
 #[test]
 fn movements_after_the_cut_off_are_kept() {
     let mut valley = create_started_valley();
-    let cut_offs = list_cut_offs(&mut valley);
+    let [sheet, figure] = list_cut_offs(&valley).map(|cut_off| merge_fields(create_count(100_200), cut_off));
     valley.apply_request(0, create_movement(-150));
     valley.apply_request(0, create_live_movement(30));
     valley.fixture.advance_days(400);
     valley.apply_request(0, create_issue(1, 5));
     valley.queue_request(0, create_issue(2, 5));
-    for cut_off in cut_offs {
-        assert_eq!(valley.compute_stock(0, merge_fields(create_count(100_200), cut_off)), 100_070);
-    }
+    assert_eq!(valley.compute_stock(0, sheet), 100_070);
+    assert_eq!(valley.list_answered_stocks(0, &figure, "counted_entries"), [100_200, 100_070]);
     assert_eq!(valley.compute_stock(0, create_count(100_200)), 100_200);
 }
 
@@ -47,19 +46,19 @@ fn movements_after_the_cut_off_are_kept() {
 fn later_count_with_the_same_cut_off_holds() {
     for (first_quantity, second_quantity) in [(99_990, 99_990), (9_999, 99_990), (100_060, 99_000), (99_990, 100_000)] {
         for (cut_off, is_pending) in
-            list_cut_offs(&mut create_started_valley()).into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
+            list_cut_offs(&create_started_valley()).into_iter().flat_map(|it| [(it.clone(), false), (it, true)])
         {
             let mut valley = create_started_valley();
-            valley.read_stock(0);
             valley.queue_request(0, merge_fields(create_count(first_quantity), cut_off.clone()));
             (0..100).for_each(|card| valley.queue_request(0, create_issue(card, 7)));
             if !is_pending {
                 valley.commit_queue(0);
             }
-            assert_eq!(
-                valley.compute_stock(0, merge_fields(create_count(second_quantity), cut_off)),
-                second_quantity - 700
-            );
+            let mut count = merge_fields(create_count(second_quantity), cut_off);
+            if count.get("book_quantity").is_some() {
+                count = valley.add_answer(0, count, "counted_entries", 1);
+            }
+            assert_eq!(valley.compute_stock(0, count), second_quantity - 700);
         }
     }
 }
@@ -68,21 +67,23 @@ fn later_count_with_the_same_cut_off_holds() {
 fn count_that_a_newer_one_has_superseded_is_refused_at_any_age() {
     for age_days in [0, 8, 36, 400] {
         let mut valley = create_started_valley();
-        let [early_sheet, early_figure] = list_cut_offs(&mut valley);
+        let [early_sheet, early_figure] = list_cut_offs(&valley);
         valley.apply_request(0, create_movement(-50));
-        let late_cut_offs = list_cut_offs(&mut valley);
+        let [late_sheet, late_figure] = list_cut_offs(&valley);
         let mut other_order = valley.clone();
         valley.apply_request(0, create_book_count(99_940, 99_950));
         valley.fixture.advance_days(age_days);
         valley.apply_request(0, create_movement(-10));
-        for cut_off in [early_sheet, early_figure] {
-            assert_eq!(valley.get_refusal(0, &merge_fields(create_count(99_990), cut_off)), "superseded_count");
+        let [sheet_count, figure_count] = [early_sheet, early_figure].map(|it| merge_fields(create_count(99_990), it));
+        for count in [sheet_count, valley.add_answer(0, figure_count.clone(), "newer_count", 1)] {
+            assert_eq!(valley.get_refusal(0, &count), "superseded_count");
         }
-        other_order.apply_request(0, create_book_count(99_990, 100_000));
-        for cut_off in late_cut_offs {
-            let count = merge_fields(create_count(99_940), cut_off);
-            assert_eq!([&valley, &other_order].map(|it| it.compute_stock(0, count.clone())), [99_930, 99_940]);
-        }
+        other_order.apply_request(0, other_order.add_answer(0, figure_count, "counted_entries", 1));
+        let count = merge_fields(create_count(99_940), late_sheet);
+        assert_eq!([&valley, &other_order].map(|it| it.compute_stock(0, count.clone())), [99_930, 99_940]);
+        let count = merge_fields(create_count(99_940), late_figure);
+        assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [99_940, 99_930]);
+        assert_eq!(other_order.compute_stock(0, count), 99_940);
     }
 }
 
@@ -109,10 +110,9 @@ fn figure_that_the_ledger_has_shown_twice_asks_at_any_age() {
 fn figure_that_the_ledger_has_never_shown_asks() {
     let mut valley = create_started_valley();
     for _ in 0..100 {
-        valley.read_stock(0);
         valley.apply_request(0, create_movement(-7));
     }
-    assert_eq!(valley.compute_stock(0, create_book_count(99_920, 99_930)), 99_290);
+    assert_eq!(valley.list_answered_stocks(0, &create_book_count(99_920, 99_930), "counted_entries"), [99_920, 99_290]);
     for book_quantity in [99_931, 100] {
         assert_eq!(
             valley.list_answered_stocks(0, &create_book_count(99_290, book_quantity), "count_cut_off"),
@@ -174,7 +174,7 @@ fn late_document_between_a_cut_off_and_its_count_is_ordered_like_a_later_one() {
         {
             let mut valley = create_started_valley();
             valley.apply_request(1, create_transfer(500, 0));
-            let cut_offs = list_cut_offs(&mut valley);
+            let cut_offs = list_cut_offs(&valley);
             valley.queue_request(0, request);
             if !is_pending {
                 valley.commit_queue(0);
@@ -220,7 +220,7 @@ fn reversal_after_a_count_asks_for_exactly_the_entries_that_it_has_seen() {
 #[test]
 fn receipt_that_is_pending_during_a_count_is_not_added_again() {
     let mut valley = create_started_valley();
-    let committed_cut_offs = list_cut_offs(&mut valley);
+    let committed_cut_offs = list_cut_offs(&valley);
     valley.queue_request(0, create_live_movement(650));
     for cut_off in committed_cut_offs {
         let count = merge_fields(create_count(100_650), cut_off);
@@ -318,34 +318,40 @@ fn search_finds_a_recent_figure_behind_any_number_of_entries() {
 #[test]
 fn book_quantity_asks_about_an_entry_that_was_pending_when_it_was_read() {
     let count = create_book_count(100_333, 100_000);
-    // The figure is read at this node, at this node before a restart, or at another node.
-    for (is_read_here, is_restarted) in [(true, false), (true, true), (false, false)] {
+    for is_restarted in [false, true] {
         let mut valley = create_started_valley();
         valley.queue_request(0, create_live_movement(340));
         valley.queue_request(0, create_issue(1, 5));
-        if is_read_here {
-            valley.read_stock(0);
-        }
         if is_restarted {
             valley.restart_node(0);
         }
         valley.commit_queue(0);
-        valley.apply_request(0, create_live_movement(-20));
+        let sequence = valley.apply_request(0, create_live_movement(-20));
+        let count = merge_fields(count.clone(), json!({"uncounted_sequences": [sequence]}));
         assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [100_313, 100_648]);
     }
 }
 
 /// The node sees the same requests as when the receipt follows the count.
 #[test]
-#[should_panic(expected = "known bug: a book quantity from another node hides a pending entry")]
 fn book_quantity_from_another_node_asks_although_this_one_has_shown_it_earlier() {
     let mut valley = create_started_valley();
-    let count = create_book_count(100_333, valley.read_stock(0));
+    let count = create_book_count(100_333, valley.get_rice(0));
     valley.queue_request(0, create_live_movement(340));
     assert_eq!(count["book_quantity"], valley.get_rice(0));
     valley.commit_queue(0);
-    let stock = valley.prepare_entry(0, &count).is_ok().then(|| valley.compute_stock(0, count));
-    assert_eq!(stock, None, "known bug: a book quantity from another node hides a pending entry");
+    assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [100_333, 100_673]);
+}
+
+#[test]
+fn book_quantity_from_a_lagging_node_asks_about_every_entry_that_it_lacked() {
+    let mut valley = create_started_valley();
+    valley.apply_request(0, create_live_movement(340));
+    valley.fixture.advance_days(2);
+    valley.apply_request(0, merge_fields(create_movement(-40), json!({"occurred_on": "2027-03-02"})));
+    valley.apply_request(0, create_issue(1, 5));
+    let count = create_book_count(100_290, 100_000);
+    assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [100_290, 100_585]);
 }
 
 #[test]
@@ -467,8 +473,9 @@ fn count_asks_about_the_confirmation_that_has_replaced_a_reversed_surplus() {
     let mut valley = create_started_valley();
     valley.apply_request(1, create_transfer(500, 0));
     let surplus = valley.apply_request(0, create_open_count(100_500));
-    let count = merge_fields(create_open_count(100_500), json!({"book_quantity": valley.read_stock(0)}));
-    valley.apply_request(0, create_live_movement(-7));
+    let count = merge_fields(create_open_count(100_500), json!({"book_quantity": valley.get_rice(0)}));
+    let write_off = valley.apply_request(0, create_live_movement(-7));
+    let count = merge_fields(count, json!({"uncounted_sequences": [write_off]}));
     valley.apply_request(0, create_reverse(surplus));
     valley.apply_request(0, json!({"kind": "confirm", "item": "rice", "quantity": 500, "counterparty": 1}));
     assert_eq!(valley.list_answered_stocks(0, &count, "counted_entries"), [100_493, 100_993]);
@@ -479,7 +486,7 @@ fn figure_that_was_read_while_a_count_was_pending_may_be_newer_than_that() {
     let mut valley = create_started_valley();
     valley.queue_request(0, create_live_movement(-7));
     valley.queue_request(0, create_count(99_000));
-    let count = create_book_count(98_000, valley.read_stock(0));
+    let count = create_book_count(98_000, valley.get_rice(0));
     assert_eq!(valley.list_answered_stocks(0, &count, "newer_count"), [98_000]);
     valley.commit_queue(0);
     assert_eq!(valley.list_answered_stocks(0, &count, "newer_count"), [98_000]);

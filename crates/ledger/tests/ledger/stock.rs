@@ -66,12 +66,9 @@ fn only_an_unconfirmed_transfer_is_reversible() {
 #[test]
 fn count_with_book_quantity_keeps_later_issues() {
     let mut valley = Valley::new();
-    valley.read_stock(0);
     valley.apply_request(0, create_issue(1, 50));
-    valley.queue_request(
-        0,
-        merge_fields(create_count(99_990), json!({"book_quantity": 100_000, "reason_code": "scooping_loss"})),
-    );
+    let count = merge_fields(create_count(99_990), json!({"book_quantity": 100_000, "reason_code": "scooping_loss"}));
+    valley.queue_request(0, valley.add_answer(0, count, "counted_entries", 1));
     assert_eq!(list_movements(&valley.commit_queue(0)), [(MovementKind::CountAdjustment, -10)]);
     assert_eq!((valley.get_rice(0), valley.compute_stock(0, create_count(0))), (99_940, 0));
 }

@@ -67,12 +67,16 @@ fn move_behind_a_complete_count_applies_whatever_that_has_found() {
 #[test]
 fn move_between_a_cut_off_and_its_count_is_an_undated_arrival() {
     let mut valley = create_valley(5000);
-    let cut_offs = [valley.open_sheet(1), json!({"book_quantity": valley.read_stock(1)})];
+    let cut_offs = [valley.open_sheet(1), json!({"book_quantity": valley.get_rice(1)})];
     valley.apply_request(1, create_movement(-1));
     valley.move_stock(6, 1, Value::Null).unwrap();
     valley.apply_request(1, create_movement(-2));
     for cut_off in cut_offs {
-        assert_eq!(valley.compute_stock(1, merge_fields(create_count(99_000), cut_off.clone())), 103_997);
+        let mut count = merge_fields(create_count(99_000), cut_off.clone());
+        if cut_off.get("book_quantity").is_some() {
+            count = valley.add_answer(1, count, "counted_entries", 1);
+        }
+        assert_eq!(valley.compute_stock(1, count), 103_997);
         let count =
             merge_fields(merge_fields(create_open_count(105_000), cut_off), json!({"uncounted_sequences": [1, 2]}));
         assert_eq!(valley.list_answered_stocks(1, &count, "counted_entries"), [104_997, 109_997]);
@@ -154,7 +158,7 @@ fn search_for_a_figure_passes_a_move_whichever_depot_has_submitted_it() {
         let mut valley = create_valley(5000);
         let mut counts = Vec::new();
         for step in 0..3 {
-            let stock = valley.read_stock(1);
+            let stock = valley.get_rice(1);
             counts.push(merge_fields(create_count(stock - 3), json!({"book_quantity": stock})));
             valley.apply_request(1, create_movement(-5));
             if step == 1 {
@@ -166,7 +170,9 @@ fn search_for_a_figure_passes_a_move_whichever_depot_has_submitted_it() {
                 valley.apply_request(1, create_movement(-5));
             }
         }
-        counts.into_iter().for_each(|count| assert_eq!(valley.compute_stock(1, count), 104_977));
+        for count in counts {
+            assert_eq!(valley.compute_stock(1, valley.add_answer(1, count, "counted_entries", 1)), 104_977);
+        }
     }
 }
 

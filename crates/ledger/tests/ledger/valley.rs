@@ -1,9 +1,6 @@
 //! The depots of a [`Fixture`], with the queue and the history that each one's node keeps.
 
-use std::{
-    convert::Infallible,
-    ops::{ControlFlow, RangeInclusive},
-};
+use std::{convert::Infallible, ops::ControlFlow};
 
 use serde_json::{Value, json};
 use slotledger_crypto::NodeIndex;
@@ -53,8 +50,6 @@ pub struct Node {
     history: Vec<PastEntry>,
     has_gap: bool,
     last_ticket: u64,
-    /// The number of committed entries and the last ticket at each read of the stock.
-    reads: Vec<(u64, u64)>,
 }
 
 impl DepotHistory for Node {
@@ -68,10 +63,6 @@ impl DepotHistory for Node {
             flow
         })?;
         Ok(is_stopped || !self.has_gap)
-    }
-
-    fn find_last_read_ticket(&self, end_sequences: RangeInclusive<u64>) -> Option<u64> {
-        self.reads.iter().rfind(|(sequence, _)| end_sequences.contains(sequence)).map(|&(_, ticket)| ticket)
     }
 }
 
@@ -105,13 +96,6 @@ impl Valley {
 
     pub fn get_rice(&self, depot: NodeIndex) -> u64 {
         self.fixture.get_stock(depot, "rice")
-    }
-
-    /// Records that `depot`'s node shows its stock, and returns that of rice.
-    pub fn read_stock(&mut self, depot: NodeIndex) -> u64 {
-        let node = &mut self.nodes[usize::from(depot)];
-        node.reads.push((self.fixture.ledger.get_next_sequence(depot), node.last_ticket));
-        self.get_rice(depot)
     }
 
     pub fn get_last_ticket(&self, depot: NodeIndex) -> u64 {
@@ -153,7 +137,6 @@ impl Valley {
 
     /// Commits a boot entry, which overtakes the queue.
     pub fn restart_node(&mut self, depot: NodeIndex) {
-        self.nodes[usize::from(depot)].reads.clear();
         self.fixture.commit_entries([(depot, Entry::Boot { boot_id: 2 })]);
     }
 
@@ -186,12 +169,8 @@ impl Valley {
     pub fn queue_entry(&mut self, depot: NodeIndex, entry: EncodedEntry) {
         let (node, ledger) = (&mut self.nodes[usize::from(depot)], &self.fixture.ledger);
         node.last_ticket += 1;
-        let acceptance = Acceptance {
-            ticket: node.last_ticket,
-            checksum: node.last_ticket as u32,
-            first_pending_sequence: ledger.get_next_sequence(depot),
-            date: Some(ledger.date()),
-        };
+        let acceptance =
+            Acceptance { ticket: node.last_ticket, checksum: node.last_ticket as u32, date: Some(ledger.date()) };
         node.queue.push((entry, acceptance));
     }
 

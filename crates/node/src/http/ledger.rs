@@ -54,7 +54,6 @@ pub(super) async fn get_balances(
     };
     let head = reading.create_reply(Balances { balances: Vec::new(), after_sequence });
     let depot = filter.resolve_depot(&reading)?;
-    shared.record_stock_read(&reading.ledger, depot);
     stream_rows(head, "balances", own_rows!(reading.ledger.iter_balances(depot))).await
 }
 
@@ -153,7 +152,6 @@ pub(super) async fn get_lots(
     reading: ReadSnapshot,
 ) -> Result<Response, Problem> {
     let (head, depot) = (reading.create_reply(Lots { lots: Vec::new() }), filter.resolve_depot(&reading)?);
-    shared.record_stock_read(&reading.ledger, depot);
     stream_rows(head, "lots", own_rows!(reading.ledger.iter_lots(depot))).await
 }
 

@@ -52,7 +52,6 @@ pub(super) async fn get_overview(
     })
     .await?;
     let (ledger, date) = (&reading.ledger, reading.ledger.date());
-    shared.record_stock_read(ledger, None);
     let depot_healths = collect_status(&shared, 0).depots;
     let last_date = date.add_days(parameters.expiring_within_days);
     let lots = iter_all_lots(ledger).filter(|row| row.lot.expires_on <= last_date);

@@ -24,7 +24,6 @@ pub(super) async fn get_stocktake(
         let (snapshot, depot) = (readable.read_shared_state(&shared, view)?, shared.config.index);
         let mut replica = shared.replica.lock();
         let (series, after_sequence) = (replica.start_series(view, reader)?, replica.get_after_sequence(view, reader)?);
-        replica.record_stock_read(view, &view.ledger);
         let date = match view.get_stale_reason() {
             Some(_) => snapshot.date,
             None => replica.calendar.get_today(&view.ledger, read_clock(&shared)).map_err(Problem::from)?,

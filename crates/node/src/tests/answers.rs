@@ -241,7 +241,7 @@ fn sheet_whose_pending_entries_were_lost_with_the_disk_asks_and_keeps_the_later_
 }
 
 #[test]
-fn book_quantity_asks_only_about_the_receipt_that_was_pending_when_it_was_read() {
+fn book_quantity_asks_about_the_receipt_that_was_pending_when_it_was_read() {
     let mut cluster = Cluster::start(get_today());
     let create_receipt =
         |quantity| json!({"kind": "receive", "item": "rice", "quantity": quantity, "occurred_on": "now"});
@@ -251,9 +251,11 @@ fn book_quantity_asks_only_about_the_receipt_that_was_pending_when_it_was_read()
     let book_quantity = &balances.as_array().unwrap().iter().find(|row| row["item"] == "rice").unwrap()["stock"];
     assert_eq!(post_entry(&cluster.nodes[0], "after", create_receipt(7), 0).status, 202);
     cluster.nodes.extend(cluster.configs[2..].iter().map(RunningNode::start));
-    assert_eq!(post_entry(&cluster.nodes[0], "after", create_receipt(7), 180).json["outcome"], "applied");
+    let later_reply = post_entry(&cluster.nodes[0], "after", create_receipt(7), 180).json;
+    assert_eq!(later_reply["outcome"], "applied");
     let count = json!({
         "kind": "count", "item": "rice", "quantity": 900, "book_quantity": book_quantity, "has_unbooked_documents": false,
+        "uncounted_sequences": [later_reply["sequence"]],
     });
     let (codes, _, reply) = answer_questions(&cluster.nodes[0], "count", count);
     assert_eq!((json!(codes), &reply["outcome"]), (json!(["counted_entries"]), &json!("applied")));

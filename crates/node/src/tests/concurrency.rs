@@ -87,7 +87,10 @@ fn count_is_checked_against_the_stored_entries_since_its_book_quantity() {
     apply_entry("write-off", create_entry("write_off", 3));
     let mistake = apply_entry("mistake", create_entry("write_off", 7));
     apply_entry("undo-mistake", json!({"kind": "reverse", "target_sequence": mistake}));
-    let sequence = apply_entry("count", count.clone());
+    assert_eq!(post_entry(node, "count", count.clone(), 60).json["question"]["code"], "counted_entries");
+    let mut answered_count = count.clone();
+    answered_count["is_counted"] = false.into();
+    let sequence = apply_entry("count", answered_count);
     assert_eq!(cluster.get_stock("rice"), 100_477);
 
     let mut reversal = json!({"kind": "reverse", "target_sequence": duplicate});

@@ -4,7 +4,6 @@ use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{DistinctFrom, RepetitionCheck, Role};
 use slotledger_ledger::{EntryRequest, Ledger, PastEntry};
 
-use super::StockReads;
 use crate::calendar::{DateAnswer, HostClock};
 use crate::records::RunningTime;
 use crate::refusal::Refusal;
@@ -99,13 +98,12 @@ pub(super) struct Context<'a, S> {
     pub ledger: &'a Ledger,
     /// The entries that have led from the ledger of `view` to `ledger`, oldest first. It is `None` outside a series.
     pub series_entries: Option<&'a [PastEntry]>,
-    pub stock_reads: Option<&'a StockReads>,
     pub clock: HostClock,
 }
 
 impl<'a, S> Context<'a, S> {
     /// Returns the context of a draft that follows the node's queue.
     pub fn new(view: &'a View, store: &'a S, clock: HostClock) -> Self {
-        Self { view, store, depot: view.depot, ledger: &view.ledger, series_entries: None, stock_reads: None, clock }
+        Self { view, store, depot: view.depot, ledger: &view.ledger, series_entries: None, clock }
     }
 }

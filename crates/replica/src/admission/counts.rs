@@ -1,6 +1,6 @@
 //! Orders an entry against the depot's counts.
 
-use std::ops::{ControlFlow, RangeInclusive};
+use std::ops::ControlFlow;
 
 use slotledger_ledger::{DepotHistory, EncodedEntry, PastEntry, PrepareError, QueuePreview};
 
@@ -53,9 +53,5 @@ impl<S: Store> DepotHistory for Context<'_, S> {
             return Ok(true);
         }
         self.store.visit_entries(series_entries.first().map_or(end_sequence, |it| it.sequence.min(end_sequence)), visit)
-    }
-
-    fn find_last_read_ticket(&self, end_sequences: RangeInclusive<u64>) -> Option<u64> {
-        self.stock_reads?.find_last_ticket(end_sequences)
     }
 }

@@ -12,7 +12,6 @@ mod preconditions;
 mod retry;
 mod series;
 mod similarity;
-mod stock_reads;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -26,7 +25,6 @@ pub use self::attempt::{Attempt, Draft, RepetitionDraft};
 pub use self::duplicates::Finding;
 pub use self::retry::Admitted;
 pub use self::series::Series;
-pub(crate) use self::stock_reads::StockReads;
 use crate::calendar::HostClock;
 use crate::queue::{NewSubmission, check_view};
 use crate::records::{AcceptedAt, Submission, SubmissionContext};
@@ -86,9 +84,8 @@ impl Replica {
             None => self.prepare_entry(&Context::new(view, store, clock), draft)?,
         };
         let created_unix_ms = draft.repetition.as_ref().map(|repetition| repetition.check.created_unix_ms);
-        let first_pending_sequence = ledger.get_next_sequence(depot);
         let sequence = self.queue.get_preview(view, store).map_err(AdmissionError::Store)?.get_next_client_sequence();
-        let accepted_at = Some(AcceptedAt { first_pending_sequence, sequence, date: ledger.date() });
+        let accepted_at = Some(AcceptedAt { sequence, date: ledger.date() });
         let new_submission = NewSubmission {
             id: Some(id.clone()),
             request_hash: Some(retry::hash_request(&draft.request)),
@@ -122,11 +119,6 @@ impl Replica {
     /// Returns the position after the depot's committed and pending entries, unless it has none.
     pub fn get_after_sequence<S: Store>(&mut self, view: &View, store: &S) -> Result<Option<AfterSequence>, S::Error> {
         Ok(self.queue.get_preview(view, store)?.get_position_before(u64::MAX))
-    }
-
-    /// Records that a client reads the depot's stock in `ledger`, which lacks the pending entries. `view` must be current.
-    pub fn record_stock_read(&mut self, view: &View, ledger: &Ledger) {
-        self.stock_reads.record_read(ledger.get_next_sequence(view.depot), self.queue.get_last_ticket(view));
     }
 
     /// Returns the series that starts after the depot's queued entries.
@@ -185,7 +177,6 @@ impl Replica {
         if view.get_stale_reason().is_none() {
             self.calendar.check_entry(&view.ledger, depot, &content, date_answer, clock)?;
         }
-        let context = &Context { stock_reads: Some(&self.stock_reads), ..*context };
         let entry = counts::prepare_entry(context, &mut self.queue, draft)?;
         if ledger.is_submitter_omitted(&entry, &draft.submitted_by) {
             return Err(Refusal::NoRoomForSubmitter(entry.as_bytes().len(), draft.submitted_by.clone()).into());

@@ -40,7 +40,7 @@ impl Series {
     pub(super) fn append_entry(&mut self, entry: EncodedEntry) -> Result<(u64, Outcome), StaleReason> {
         let sequence = self.ledger.get_next_sequence(self.depot);
         let outcome = self.execute_entries(vec![entry])?.remove(0);
-        let acceptance = Acceptance { ticket: u64::MAX, checksum: 0, first_pending_sequence: sequence, date: None };
+        let acceptance = Acceptance { ticket: u64::MAX, checksum: 0, date: None };
         self.entries.last_mut().expect("the entry was executed").acceptance = Some(acceptance);
         Ok((sequence, outcome))
     }

@@ -255,13 +255,7 @@ impl History {
             0 => json!({}),
             1 => json!({"after_sequence": after_sequence}),
             2 => json!({"after_sequence": after_sequence, "counted_on": self.format_day(self.time)}),
-            3 => {
-                // Some figures are read at another depot's node.
-                if self.rng.random() {
-                    self.valley.read_stock(depot);
-                }
-                json!({"book_quantity": self.get_book_quantity(depot, goods)})
-            }
+            3 => json!({"book_quantity": self.get_book_quantity(depot, goods)}),
             _ => json!({"counted_on": self.format_day(self.time)}),
         };
         let is_current = cut_off == json!({});
