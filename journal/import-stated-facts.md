@@ -67,6 +67,22 @@ taken for the same sheet, whatever its other cells said.
 A sheet that equals another in every cell cannot be told from a repeated command. `--source-kind sheet` therefore books it only under a new
 name, which a repetition finds again.
 
+## The last three guesses
+
+Three cases were documented as limits, and exited with 0 on a guess. Each now asks.
+
+| Case | Rule | Cost |
+|---|---|---|
+| A correction under another name, with no date in common | The test for a source's own sheets, a first date no later than their booking, also applies to other sources with the same columns | One question for a second file of one day, or for each sheet of a backlog |
+| A correction after the answer `sheet` | That answer holds for one file. It used to be a promise to reverse before correcting, with an exception for the next morning. | 30 daily sheets without ids ask 0 times if each is imported on its day, and 29 times instead of once if on the next morning |
+| A second sheet that equals the first | A file without ids whose rows are all booked asks, unless its source is a log or it has only counts | A script that repeats such an import passes `--repeated` |
+
+The next morning cannot be spared: the sheet of the 9th and the sheet of the 8th with its date corrected are the same file. A file's modification time
+does not identify a repetition either, since a depot may import one file for each standard load. Ids end all three questions.
+
+The random histories no longer state `--source-kind correction` unasked for files without ids. Dropping it for files with ids too failed 4 of 500, where
+a correction kept no id. A question there would meet every new sheet with ids, so that case is a limit in the manual.
+
 ## The removed tests
 
 The rewrite had removed or renamed 140 tests. Those whose trigger still exists and that no other test covers came back as 32 tests. With

@@ -38,7 +38,7 @@ const REPLAN_DELAY: Duration = Duration::from_secs(1);
 
 /// Import entries, counts, a tally sheet or a household register from a CSV or .xlsx file
 ///
-/// Nothing is submitted unless every row is valid and every question is answered. Importing a file again changes nothing.
+/// Nothing is submitted unless every row is valid and every question is answered. Importing a file again books no row twice.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The CSV file, or the workbook whose first sheet to read
@@ -117,7 +117,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Err(error) => return Err(error),
         };
         if importer.submitter.count_submitted_rows() > submitted_count {
-            deadline = arguments.timeout.compute_deadline();
+            // The next plan finds the rows of this one booked.
+            (deadline, answers.repeated) = (arguments.timeout.compute_deadline(), true);
         }
         if Instant::now() >= deadline {
             return Err(error);

@@ -19,6 +19,9 @@ pub struct Answers {
     /// How a file without ids relates to the last one of its source
     #[arg(long)]
     pub source_kind: Option<SourceKind>,
+    /// The file was imported before, and is no second sheet with equal rows
+    #[arg(long)]
+    pub repeated: bool,
     /// What the rows are that may be booked already, at the counter or from another file
     #[arg(long)]
     pub matching_rows: Option<MatchingRows>,
@@ -96,11 +99,11 @@ impl Answers {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum SourceKind {
-    /// Each version has the rows of the one before, and adds new ones
+    /// Each version has the rows of the one before, and adds new ones; this answer is remembered
     Log,
-    /// Each version is a new sheet, with new events only
+    /// This version is a new sheet, with new events only
     Sheet,
-    /// This version corrects the one before; unlike the other two, it is not remembered
+    /// This version corrects the one before
     Correction,
 }
 

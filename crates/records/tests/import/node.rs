@@ -306,6 +306,17 @@ impl Node {
         Ok(plan)
     }
 
+    /// Imports `file` again, and answers the question `equal_sheet` accordingly.
+    #[track_caller]
+    pub fn repeat_import(&mut self, file: &str, options: &str) -> Result<Plan, Stop> {
+        match self.import_file(file, options) {
+            Err(Stop::Question(question)) if question.code == "equal_sheet" => {
+                self.import_file(file, &format!("{options} --repeated"))
+            }
+            result => result,
+        }
+    }
+
     fn store_note(&mut self, note: &ImportNote) {
         for text in note.format_parts() {
             assert!(serde_json::json!({"text": text}).to_string().len() <= 16 << 10, "a node refuses the note {text}");
@@ -317,10 +328,15 @@ impl Node {
     #[track_caller]
     pub fn assert_booked(&mut self, file: &str, options: &str, expected: &[&str]) {
         let list_entries = |plan: Plan| Vec::from_iter(plan.steps.iter().map(|step| format_request(&step.request)));
-        assert_eq!(list_entries(self.import_file(file, options).expect(file)), expected, "{file}");
-        assert_eq!(list_entries(self.import_file(file, options).expect(file)), [""; 0], "a repetition of {file}");
+        let import_file = if expected.is_empty() { Self::repeat_import } else { Self::import_file };
+        assert_eq!(list_entries(import_file(self, file, options).expect(file)), expected, "{file}");
+        assert_eq!(list_entries(self.repeat_import(file, options).expect(file)), [""; 0], "a repetition of {file}");
         if !["--source ", "--date", "--id-prefix"].iter().any(|option| options.contains(option)) {
-            assert_eq!(list_entries(self.import_file(file, "").expect(file)), [""; 0], "a plain repetition of {file}");
+            assert_eq!(
+                list_entries(self.repeat_import(file, "").expect(file)),
+                [""; 0],
+                "a plain repetition of {file}"
+            );
         }
     }
 

@@ -297,10 +297,9 @@ impl World {
         let (file, first_line) = document.format_file(self.node.get_date());
         let get_row = |line: u64| &document.rows[(line - first_line) as usize];
         let (mut options, mut source) = (String::new(), document.name.clone());
-        // The manual demands these options for a correction that has no row in common with the earlier file.
-        if let Some(earlier_source) =
-            document.source.as_ref().filter(|_| document.rows.iter().all(|row| !row.is_imported || row.is_cancelled))
-        {
+        // The manual demands these options for a correction that has no id in common with the earlier file.
+        let has_no_common_id = document.has_ids && document.rows.iter().all(|row| !row.is_imported || row.is_cancelled);
+        if let Some(earlier_source) = document.source.as_ref().filter(|_| has_no_common_id) {
             (options, source) = (format!("--source {earlier_source} --source-kind correction"), earlier_source.clone());
         }
         self.node.name = document.name.clone();
@@ -322,6 +321,11 @@ impl World {
                         " --source {source}{}",
                         if document.source.is_some() { " --source-kind correction" } else { "" }
                     )
+                }
+                "equal_sheet" if document.source.is_some() => " --repeated".to_owned(),
+                "equal_sheet" => {
+                    source = format!("{source}+{}", self.next_number);
+                    format!(" --source {source} --matching-rows book")
                 }
                 "source_kind" if document.source.is_none() => " --source-kind sheet".to_owned(),
                 "source_kind" if document.is_log && document.dates == Dates::None => " --source-kind log".to_owned(),
@@ -382,8 +386,13 @@ impl World {
         };
         self.log +=
             &format!("  with {options:?}: {:?}\n", Vec::from_iter(plan.steps.iter().map(|step| step.describe())));
-        let repetition = self.node.clone().import_file(&file, &options).map(|plan| plan.steps);
-        assert!(repetition.as_ref().is_ok_and(Vec::is_empty), "a repetition with the same options gave {repetition:?}");
+        match self.node.clone().repeat_import(&file, &options).map(|plan| plan.steps) {
+            Ok(steps) if steps.is_empty() => {}
+            // Once its entries are reversed, nothing ties a file without rows to its sheet.
+            Err(Stop::Question(it)) if it.code == "source_kind" && document.rows.iter().all(|row| row.is_cancelled) => {
+            }
+            repetition => panic!("a repetition with the same options gave {repetition:?}"),
+        }
         self.record_import(index, &plan, first_line);
         self.documents[index].source = Some(source);
     }

@@ -106,7 +106,7 @@ fn an_event_of_another_day_or_with_another_id_is_not_asked_about() {
     for (name, date) in [("tally", "2027-01-20"), ("stall", "2027-02-09")] {
         let expected = format!("late_issue rice 5 household=17 issued_on={date}");
         node = node.rename_file(name);
-        node.assert_booked(&format!("card,Rice (kg),date\n17,5,{date}\n"), "", &[&expected]);
+        node.assert_booked(&format!("card,Rice (kg),date\n17,5,{date}\n"), &format!("--source {name}"), &[&expected]);
     }
     node.set_date("2027-02-11");
     node.assert_booked("kind,item,qty,date\nreceive,diesel,40,2027-02-11\n", "", &["receive diesel 40"]);
@@ -204,7 +204,7 @@ fn a_reference_may_name_a_second_load() {
         node = node.rename_file(day);
         node.assert_booked(
             &file.replace("02-08", &format!("02-{day}")),
-            "",
+            &format!("--source {day}"),
             &["transfer rice 500 counterparty=1 reference=TRK-12"],
         );
     }
@@ -231,7 +231,11 @@ fn only_rows_that_booked_nothing_are_retried() {
         node.assert_booked(file, "--late", &[]);
         let expected = ["late_issue rice 51 household=17 issued_on=2027-02-09"];
         let rejected_rows = file.replace(&format!("{}\n", file.lines().nth(1).unwrap()), "");
-        node.clone().rename_file("rejected").assert_booked(&rejected_rows, "--late --retry-rejected", &expected);
+        node.clone().rename_file("rejected").assert_booked(
+            &rejected_rows,
+            "--source rejected --late --retry-rejected",
+            &expected,
+        );
         let mut typed_node = node.clone();
         typed_node.type_entry(
             json!({"kind": "late_issue", "item": "rice", "quantity": 51, "household": 17, "issued_on": "2027-02-09"}),

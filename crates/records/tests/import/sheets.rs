@@ -26,14 +26,15 @@ fn an_undated_log_is_asked_about_once_whenever_it_grows() {
 }
 
 #[test]
-fn an_undated_sheet_is_asked_about_again_only_if_a_row_recurs() {
+fn each_undated_sheet_is_asked_about() {
     let (mut node, header) = (Node::with_file(ROWS), "kind,item,qty\n");
     node.assert_booked(
         &append_rows(ROWS, &[10]),
         "--source-kind sheet",
         &["receive diesel 40", "receive diesel 60", "receive diesel 10"],
     );
-    node.assert_booked(&append_rows(header, &[7, 8]), "", &["receive diesel 7", "receive diesel 8"]);
+    node.assert_asked(&append_rows(header, &[7, 8]), "", "source_kind", "");
+    node.assert_booked(&append_rows(header, &[7, 8]), "--source-kind sheet", &["receive diesel 7", "receive diesel 8"]);
     let corrected_file = append_rows(header, &[7, 9]);
     node.assert_asked(&corrected_file, "", "source_kind", "");
     node.assert_booked(
@@ -41,7 +42,7 @@ fn an_undated_sheet_is_asked_about_again_only_if_a_row_recurs() {
         "--source-kind correction --matching-rows book --changed-rows reverse",
         &["receive diesel 9", "reverse target_sequence=6"],
     );
-    node.assert_booked(&append_rows(header, &[1]), "", &["receive diesel 1"]);
+    node.assert_asked(&append_rows(header, &[1]), "", "source_kind", "");
 }
 
 #[test]
@@ -144,12 +145,13 @@ fn a_correction_that_keeps_a_row_of_an_older_sheet_is_asked_about_in_a_source_of
 }
 
 #[test]
-fn a_month_of_daily_sheets_with_one_name_has_at_most_one_question() {
-    for (delay_days, expected_question_count) in [(0, 0), (1, 1)] {
+fn a_month_of_daily_sheets_has_no_question_unless_one_may_correct_the_last() {
+    for (delay_days, has_one_name, expected_question_count) in [(0, true, 0), (0, false, 0), (1, true, 29)] {
         let (mut node, mut question_count) = (Node::new(), 0);
         for day in 0..30 {
             let date = node.get_date().subtract_days(delay_days);
             let file = format!("date,kind,item,qty\n{date},receive,rice,50\n{date},receive,diesel,{}\n", 10 + day);
+            node.name = if has_one_name { "receipts".to_owned() } else { format!("receipts {date}") };
             if node.import_file(&file, "").is_err() {
                 question_count += 1;
                 node.import_file(&file, "--source-kind sheet").unwrap();
@@ -189,13 +191,41 @@ fn a_sheet_that_equals_another_in_every_cell_is_booked_once_under_its_own_name()
     for file in [RECEIPT, "kind,item,qty\nreceive,rice,50\n"] {
         let mut node = Node::with_file(file);
         for number in [2, 3] {
-            let Err(Stop::Question(question)) = node.import_file(file, "--source-kind sheet") else { panic!("{file}") };
+            node.assert_asked(file, "--source-kind sheet", "equal_sheet", "");
+            let Err(Stop::Question(question)) = node.import_file(file, "") else { panic!("{file}") };
+            assert!(node.import_file(file, "--repeated").unwrap().steps.is_empty());
             node.assert_booked(file, "--source-kind correction", &[]);
             let source = question.answers[1].fields["source"].as_str().unwrap();
             let options = format!("--source-kind sheet --source {source} --matching-rows book");
             node.assert_booked(file, &options, &["receive rice 50"]);
+            node.assert_asked(file, &options, "equal_sheet", "");
             assert_eq!(node.get_change("rice"), 50 * number);
         }
+    }
+}
+
+#[test]
+fn an_unchanged_log_is_asked_about_once_and_a_file_with_ids_never() {
+    let mut node = Node::with_file(RECEIPT);
+    node.assert_asked(&RECEIPT.replace(',', ";"), "", "equal_sheet", "");
+    for options in ["--source-kind log", ""] {
+        assert!(node.import_file(RECEIPT, options).unwrap().steps.is_empty());
+    }
+    let file = "id,kind,item,qty\na,receive,rice,50\n";
+    assert!(Node::with_file(file).import_file(file, "").unwrap().steps.is_empty());
+}
+
+#[test]
+fn a_correction_that_shares_nothing_is_asked_about_under_another_name_and_after_the_answer_sheet() {
+    let corrected_file = RECEIPT.replace("02-08", "02-09").replace("rice,50", "diesel,7");
+    for (name, expected_code) in [("from the supplier", "source"), ("receipts", "source_kind")] {
+        let mut node = Node::new();
+        node.import_file(RECEIPT, "--source-kind sheet").unwrap();
+        node.set_date("2027-02-12");
+        node = node.rename_file(name);
+        node.assert_asked(&corrected_file, "", expected_code, "");
+        node.import_file(&corrected_file, "--source receipts --source-kind correction --changed-rows reverse").unwrap();
+        assert_eq!([node.get_change("rice"), node.get_change("diesel")], [0, 7]);
     }
 }
 
@@ -300,5 +330,16 @@ fn an_undated_sheet_whose_rows_are_all_cancelled_is_not_the_next_sheet() {
             node.import_file(&file, "--source-kind correction --changed-rows reverse").unwrap();
             assert_eq!(node.get_change("rice"), 0, "{file}");
         }
+    }
+}
+
+#[test]
+fn an_empty_file_may_correct_the_last_sheet_although_it_has_corrected_an_earlier_one() {
+    let (mut node, empty_file) = (Node::new(), "date,kind,item,qty\n");
+    for file in [RECEIPT, &RECEIPT.replace("02-08,receive,rice,50", "02-09,receive,rice,60")] {
+        node.import_file(file, "--source-kind sheet").unwrap();
+        node.assert_asked(empty_file, "", "source_kind", "");
+        node.import_file(empty_file, "--source-kind correction --changed-rows reverse").unwrap();
+        assert_eq!(node.get_change("rice"), 0);
     }
 }

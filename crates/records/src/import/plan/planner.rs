@@ -18,7 +18,7 @@ use super::{
         ask_about_changed_rows, ask_about_matching_rows, ask_about_unmatched_entries, describe_entries, describe_pairs,
         list_unmatched_lines,
     },
-    sheets::choose_sheets,
+    sheets::{ask_about_equal_sheet, choose_sheets},
     source::SourceName,
     steps::{Step, StepBuilder, extract_line},
     submission::{Submission, SubmissionState},
@@ -110,7 +110,7 @@ pub fn plan_import(input: PlanInput) -> Plan {
     let PlanInput { file, catalog, depot, answers, .. } = input;
     let name = &SourceName::new(input.source);
     let mut claims = Claims::new(input.entries, History::new(input.submissions, input.notes, input.host_note_count));
-    let choice = choose_sheets(&claims, file, name, answers, depot.date);
+    let choice = choose_sheets(&claims, file, name, answers);
     let mut plan = Plan { question: choice.question, ..Plan::default() };
     let mut scope = Scope { file, name, sheets: choice.sheets };
     compare_ids(&mut claims, &mut scope, depot);
@@ -137,6 +137,10 @@ pub fn plan_import(input: PlanInput) -> Plan {
         compare_versions(&mut claims, &scope, &answers.new_lines);
     }
 
+    if scope.sheets.is_empty() {
+        plan.question = plan.question.or(choice.source_question);
+    }
+
     find_changed_lines(&mut claims, &scope, answers);
     let builder = StepBuilder::new(file, name, input.submissions);
     plan.note =
@@ -150,6 +154,11 @@ pub fn plan_import(input: PlanInput) -> Plan {
     let has_correction = !plan.reversed_indexes.is_empty() || !plan.replaced_indexes.is_empty();
     for step in plan.steps.iter_mut().filter(|step| step.line.is_some() && step.get_date().is_none()) {
         step.source.may_replace = has_correction;
+    }
+    let Differences { matching, changed, removed, .. } = &plan.differences;
+    let is_unchanged = plan.steps.is_empty() && [matching, changed, removed].iter().all(|it| it.is_empty());
+    if choice.may_be_equal_sheet && is_unchanged && !claims.rows.is_empty() {
+        plan.question.get_or_insert_with(|| ask_about_equal_sheet(&claims.history, name));
     }
     plan.messages.sort_by_line();
     plan

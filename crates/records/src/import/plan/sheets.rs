@@ -31,10 +31,14 @@ pub(super) struct SheetChoice {
     pub ignores_dates: bool,
     /// Whether `sheets` has the last sheet of the source only because the user calls the file a correction.
     pub is_assumed: bool,
+    /// Whether the file may be a second sheet even if all its rows are booked.
+    pub may_be_equal_sheet: bool,
     /// The answer to remember.
     pub new_kind: Option<SourceKind>,
     /// If there is one, the other fields are provisional.
     pub question: Option<Question>,
+    /// It is due unless rows match those of an earlier sheet, which then is the file's earlier version.
+    pub source_question: Option<Question>,
 }
 
 /// How a file relates to one earlier sheet of its source.
@@ -49,13 +53,7 @@ struct Comparison {
     booked_on: Option<Date>,
 }
 
-pub(super) fn choose_sheets(
-    claims: &Claims,
-    file: &FileIdentity,
-    name: &SourceName,
-    answers: &Answers,
-    today: Date,
-) -> SheetChoice {
+pub(super) fn choose_sheets(claims: &Claims, file: &FileIdentity, name: &SourceName, answers: &Answers) -> SheetChoice {
     let history = &claims.history;
     let entries = || claims.rows.iter().map(|row| row.entry).chain(&file.cancelled_entries);
     let dates = BTreeSet::from_iter(entries().filter_map(|entry| entry.date));
@@ -75,6 +73,8 @@ pub(super) fn choose_sheets(
     let has_ids = !file.row_ids.is_empty() || claims.rows.iter().any(|row| row.has_id());
     // A count replaces the one before, so it is never booked beside it.
     let has_only_counts = entries().all(|entry| entry.is_count()) && entries().next().is_some();
+    choice.may_be_equal_sheet = !(has_ids || has_only_counts || answers.repeated)
+        && matches!(answers.source_kind.or(remembered_kind), None | Some(SourceKind::Sheet));
     let own_sources = history.iter_sources().filter(|source| source.name == name.hash);
     let own_sheets = BTreeSet::from_iter(own_sources.map(|source| history.sheets_by_version[source.file.as_str()]));
     let is_own = |booked: &&BookedLine| booked.sheet.is_some_and(|sheet| own_sheets.contains(&sheet));
@@ -86,19 +86,21 @@ pub(super) fn choose_sheets(
     });
     let last_line = own_lines.last().and_then(|booked| Some((booked.entry_index, booked.sheet?)));
     let last_sheet = own_entries.chain(last_line).max().map(|(_, sheet)| sheet);
-    // A version whose import was stopped after its note may have no line.
-    let is_known = own_lines.iter().any(|booked| booked.sheet.is_some_and(|sheet| choice.sheets.contains(&sheet)));
+    // A version whose import was stopped after its note may have no line. Any sheet may be corrected to an empty file.
+    let is_known = entries().next().is_some()
+        && own_lines.iter().any(|booked| booked.sheet.is_some_and(|sheet| choice.sheets.contains(&sheet)));
     if has_ids || is_known {
         choice.sheets.extend(last_sheet.filter(|_| !is_known && answers.source_kind == Some(SourceKind::Correction)));
-        choice.question = (is_new_sheet && !has_ids && !has_only_counts).then(|| ask_about_equal_sheet(history, name));
+        choice.question = (is_new_sheet && choice.may_be_equal_sheet).then(|| ask_about_equal_sheet(history, name));
         if answers.source_kind.or(remembered_kind) == Some(SourceKind::Sheet) && (dates.is_empty() || !has_ids) {
             choice.previous_sheets = own_sheets;
         }
         return choice;
     }
     let Some(last_sheet) = last_sheet else {
-        if dates.is_empty() && !has_only_counts && answers.source.is_none() {
-            choice.question = ask_for_source(claims, file, name);
+        if !has_only_counts && answers.source.is_none() {
+            let question = ask_for_source(claims, file, name, dates.first().copied());
+            *(if dates.is_empty() { &mut choice.question } else { &mut choice.source_question }) = question;
         }
         return choice;
     };
@@ -114,19 +116,14 @@ pub(super) fn choose_sheets(
         return choice;
     }
     let comparisons = compare_sheets(claims, file, &own_lines, name);
-    // Goods moved before their row was booked, so a sheet with later dates corrects no entry.
-    let may_correct = |sheet: &Comparison| dates.first().is_some_and(|&date| Some(date) <= sheet.booked_on);
     let is_equal =
         |sheet: &Comparison| sheet.shared_count > 0 && [sheet.line_count, claims.rows.len()] == [sheet.shared_count; 2];
     let is_in_doubt = |(&index, sheet): (&usize, &Comparison)| {
-        let has_shared_row = sheet.shared_count > 0 || sheet.has_cancelled_row;
         let is_subset = sheet.shared_count > 0 && [sheet.line_count, claims.rows.len()].contains(&sheet.shared_count);
-        // A depot that imports each sheet on the next morning has sheets of the day on which the last was booked.
-        let is_next_day = dates.first() == sheet.booked_on.as_ref() && sheet.booked_on < Some(today);
-        let may_be_log = dates.is_empty() || !has_row_dates && remembered_kind.is_none();
+        let may_be_log = sheet.shared_count > 0 && !has_row_dates && remembered_kind.is_none();
         is_equal(sheet)
-            || index == last_sheet && (is_subset || has_shared_row && may_be_log)
-            || may_correct(sheet) && (remembered_kind != Some(SourceKind::Sheet) || has_shared_row && !is_next_day)
+            || index == last_sheet && (is_subset || may_be_log)
+            || sheet.booked_on.is_some_and(|booked_on| may_correct(dates.first().copied(), booked_on))
     };
     let kind = match (answers.source_kind, remembered_kind) {
         (Some(kind), _) => Some(kind),
@@ -134,7 +131,7 @@ pub(super) fn choose_sheets(
         _ if has_only_counts && !(dates.is_empty() && comparisons.values().any(|it| it.has_cancelled_row)) => {
             Some(SourceKind::Sheet)
         }
-        (None, None) if dates.is_empty() => None,
+        _ if dates.is_empty() => None,
         _ => (!comparisons.iter().any(is_in_doubt)).then_some(SourceKind::Sheet),
     };
     choice.is_assumed = answers.source_kind == Some(SourceKind::Correction) && dates.is_empty();
@@ -151,6 +148,12 @@ pub(super) fn choose_sheets(
         }
     }
     choice
+}
+
+/// Returns whether a file whose rows start on `first_date` may correct an entry of `booked_on`. Goods moved before their
+/// row was booked.
+fn may_correct(first_date: Option<Date>, booked_on: Date) -> bool {
+    first_date.is_none_or(|date| date <= booked_on)
 }
 
 /// Returns whether a row has all cells of one of `lines`, and whether a row has only the fields of one.
@@ -196,7 +199,7 @@ fn compare_sheets(
 fn ask_for_kind(name: &SourceName, relation: &str) -> Question {
     let answers = [
         ("It is a log: each version has the earlier rows again, and adds new ones", "log"),
-        ("It is the next sheet: all its rows are new events, and I reverse an entry before I correct its row", "sheet"),
+        ("It is the next sheet: all its rows are new events", "sheet"),
         ("It corrects the earlier file", "correction"),
     ];
     let text = format!("This file of the source {:?} {relation}, and its rows have no ids. What is it?", name.label);
@@ -204,25 +207,32 @@ fn ask_for_kind(name: &SourceName, relation: &str) -> Question {
 }
 
 /// A sheet that equals another in every cell needs a name of its own, so that a repetition of its import books nothing.
-fn ask_about_equal_sheet(history: &History, name: &SourceName) -> Question {
+pub(super) fn ask_about_equal_sheet(history: &History, name: &SourceName) -> Question {
     let labels = FxHashSet::from_iter(history.iter_sources().map(|source| &source.name));
     let label =
         (2..).map(|number| format!("{}+{number}", name.label)).find(|it| !labels.contains(&SourceName::new(it).hash));
     let answers = [
-        Answer::new("It is the same file: book only the rows that are missing", json!({"source_kind": "correction"})),
+        Answer::new("It is the same file: book only the rows that are missing", json!({"repeated": null})),
         Answer::new("It is a second sheet: book all its rows", json!({"source": label, "matching_rows": "book"})),
+        Answer::new("It is a log that has no new rows: do not ask again", json!({"source_kind": "log"})),
     ];
     Question::new(
         "equal_sheet",
-        "A file with this name and these cells was imported before. What is this one?",
+        "A file with this name and these rows was imported before, and the rows have no ids. What is this one?",
         answers,
     )
 }
 
-/// Returns the question for the source of a file without ids and dates, if other sources have its columns.
-fn ask_for_source(claims: &Claims, file: &FileIdentity, name: &SourceName) -> Option<Question> {
-    let sources =
-        claims.history.lines.iter().rev().filter(|booked| booked.submission.state != SubmissionState::Rejected);
+/// Returns the question for the source of a file without ids, if it may correct other sources that have its columns.
+fn ask_for_source(
+    claims: &Claims,
+    file: &FileIdentity,
+    name: &SourceName,
+    first_date: Option<Date>,
+) -> Option<Question> {
+    let sources = claims.history.lines.iter().rev().filter(|booked| {
+        booked.submission.state != SubmissionState::Rejected && may_correct(first_date, booked.submission.date)
+    });
     let sources =
         sources.filter_map(|booked| booked.source).filter(|source| source.columns.as_ref() == Some(&file.column_hash));
     let mut names = FxHashSet::default();
@@ -238,7 +248,6 @@ fn ask_for_source(claims: &Claims, file: &FileIdentity, name: &SourceName) -> Op
         return None;
     }
     answers.insert(0, Answer::new("It is a file of its own", json!({"source": name.label})));
-    let text =
-        "The file has neither ids nor dates, and earlier files had the same columns. Is it a version of one of them?";
+    let text = "The file has no ids, and earlier files had the same columns. Is it a version of one of them?";
     Some(Question::new("source", text, answers))
 }
