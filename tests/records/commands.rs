@@ -179,16 +179,16 @@ fn a_recount_applies_once_and_an_equal_count_of_another_month_applies_again() {
 fn paper_records_are_booked_in_the_order_of_their_dates() {
     let cluster = TestCluster::start(4);
     let today = cluster.get_client(0).get_status().unwrap().date;
-    let import_rows = |file_name: &str, rows: &[(&str, u16)]| {
+    let import_rows = |file_name: &str, rows: &[(&str, u16)], answer: &str| {
         let rows: String =
             rows.iter().map(|(row, age_days)| format!("{row},{}\n", today.subtract_days(*age_days))).collect();
         cluster.write_file(file_name, &format!("kind,item,quantity,household,date\n{rows}"));
-        cluster.run_command_line(0, &format!("import {file_name} --has-unbooked-documents true"))
+        cluster.run_command_line(0, &format!("import {file_name} --has-unbooked-documents true {answer}"))
     };
     let (count, late_issue) = (("count,rice,100500,", 5), ("late_issue,rice,8,17", 4));
-    expect_success(import_rows("week.csv", &[late_issue, count]));
-    expect_success(import_rows("week.csv", &[count, late_issue]));
-    expect_success(import_rows("later.csv", &[("late_issue,rice,7,18", 3)]));
-    expect_success(import_rows("earlier.csv", &[("late_issue,rice,6,19", 6)]));
+    expect_success(import_rows("week.csv", &[late_issue, count], ""));
+    expect_success(import_rows("week.csv", &[count, late_issue], "--repeated"));
+    expect_success(import_rows("later.csv", &[("late_issue,rice,7,18", 3)], "--source later"));
+    expect_success(import_rows("earlier.csv", &[("late_issue,rice,6,19", 6)], "--source earlier"));
     assert_eq!(cluster.get_stock(0, 0, "rice", 0), 100_500 - 8 - 7);
 }

@@ -99,10 +99,13 @@ fn receive_and_distribute(valley: &Deployment, depot: usize) {
          Total;AMOX-250;5;boxes\r\n",
         DEPOT_NAMES[depot]
     );
-    for expected_summary in ["5 applied, 0 imported earlier", "0 applied, 5 imported earlier"] {
-        let summary = expect_success(valley.import_file(depot, CLERK, &format!("{depot}/deliveries.csv"), &deliveries));
-        assert!(summary.starts_with(expected_summary), "{summary}");
-    }
+    let file_name = format!("{depot}/deliveries.csv");
+    let summary = expect_success(valley.import_file(depot, CLERK, &file_name, &deliveries));
+    assert!(summary.starts_with("5 applied, 0 imported earlier"), "{summary}");
+    // Without ids, an accidental repetition equals a second delivery of the same goods.
+    expect_failure(valley.import_file(depot, CLERK, &file_name, &deliveries), "--repeated");
+    let summary = expect_success(valley.run_command(depot, CLERK, &format!("import {file_name} --repeated")));
+    assert!(summary.starts_with("0 applied, 5 imported earlier"), "{summary}");
     let baskets = COUNTER_HOUSEHOLDS.skip(depot).step_by(DEPOT_COUNT).map(|index| {
         let (card, size) = (get_card(index).to_lowercase(), get_size(index));
         format!(

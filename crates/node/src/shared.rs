@@ -7,8 +7,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use slotledger_core_api::Status;
 use slotledger_crypto::Digest;
-use slotledger_crypto::NodeIndex;
-use slotledger_ledger::Ledger;
 use slotledger_replica::{REVIEW_INTERVAL_US, Replica, StaleReason, View};
 use tokio::sync::{Semaphore, watch};
 

@@ -145,7 +145,7 @@ pub struct EntryRequest {
     /// The cause of a write-off, count difference or reversal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason_code: Option<ReasonCode>,
-    /// The ledger's stock at the time of the count. It gives the cut-off if `after_sequence` and `counted_on` are absent.
+    /// The ledger's stock at the time of the count. It bounds the cut-off if `after_sequence` and `counted_on` are absent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub book_quantity: Option<Quantity>,
     /// The sequence number of this depot's entry to reverse or flag.

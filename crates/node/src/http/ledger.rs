@@ -147,7 +147,6 @@ pub(super) async fn get_depots(reading: ReadSnapshot) -> ReadReply<Depots> {
     (status = 404, description = "No such depot"),
 ))]
 pub(super) async fn get_lots(
-    State(shared): SharedState,
     QueryParameters(filter): QueryParameters<DepotFilter>,
     reading: ReadSnapshot,
 ) -> Result<Response, Problem> {

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 
 use slotledger_core_api::{SubmitError, Ticket};
 use slotledger_http_api::{Role, get_bound_depot};
-use slotledger_ledger::{AfterSequence, EncodedEntry, EntryKind, Ledger, Movement, Outcome, RequestError};
+use slotledger_ledger::{AfterSequence, EncodedEntry, EntryKind, Movement, Outcome, RequestError};
 
 use self::attempt::Context;
 pub use self::attempt::{Attempt, Draft, RepetitionDraft};
