@@ -4,3 +4,61 @@
 or does the product lose time that the simulator does not model? And what gives way first on real processes, under more load and with more depots?
 The development machine is never idle for long enough, so one idle 32-core machine answers it. More machines would put a network between the nodes and the medium,
 which a radio does not have.
+
+## Method
+
+```sh
+slotledger scenario generate scenarios/counter.toml --output RUN --seed 91001
+benchmarks/performance/record_processes.py RUN --seed 91001
+benchmarks/performance/time_table.py RUN
+```
+
+One process per depot, with real signatures, disks and HTTP, at 30% loss, on one idle 32-core AMD EPYC virtual machine. One run per column, with the release build of 1018af40.
+`counter` has 600 s of load. The other two columns change only its rate or its ring, and have 180 s of load. CPU time is the scheduler's, disk time is the nodes' own
+measurement of their transactions, and airtime is from the medium's log, with 11 bytes of overhead per frame.
+
+**The limit.** The channel is the only scarce resource. A commit needs two quorums of signatures, each signature from its own radio, and a frame with one takes 9.64 ms.
+That is 2 × 100 × 9.64 ms = 1.93 s for 150 depots and 3.86 s for 300, if no frame is lost, nothing else is sent, and the entry arrives just as a poll starts. At 420 entries/s,
+sending each entry once ([1.9 bytes of entropy](row-codec.md), divided by 0.7 for the loss) takes 18% of the channel, so the same two polls take 2.4 s.
+A design whose polls follow each other adds up to one round of waiting. With this design's [roofline round](../docs/performance.md#roofline) of 1.6 s, its p99 is at least 4.8 s.
+
+## The first table
+
+| | `counter` | 420 entries/s | 300 depots, 25 entries/s |
+|---|---|---|---|
+| Wait: median, p99, maximum, s | 6.3, 8.8, 11.2 | 21.6, 87.8, 96.0 | 11.4, 18.6, 24.3 |
+| The limit, s; p99 over it | 1.93; 4.6 times | 2.4; 37 times | 3.86; 4.8 times |
+| The same workload in the simulator, s | 6.3, 8.4, 11.6 | 20.3, 54.4, 63.6 | 10.4, 13.9, 16.7 |
+| **An entry's seconds: typical / slowest 1%** | | | |
+| Until accepted: HTTP, sync and refusals | 0.01 / 0.01 | 0.32 / 65.82 | 0.01 / 0.03 |
+| Until its proposal | 2.09 / 4.69 | 9.85 / 14.87 | 3.87 / 13.53 |
+| First poll and the next collection | 2.39 / 2.72 | 7.61 / 7.34 | 4.11 / 4.50 |
+| Second poll | 1.79 / 1.87 | 3.59 / 2.90 | 3.25 / 3.33 |
+| Until its depot has stored the block | 0.05 / 0.11 | 0.24 / 0.22 | 0.12 / 0.17 |
+| Share that missed a proposal | 12% / 100% | 89% / 88% | 44% / 100% |
+| Share that met a new leader | 1% / 22% | 37% / 24% | 0% / 0% |
+| **Seconds until half, 90% and the last of the nodes have finished, in the median block** | | | |
+| Collection: has sent a frame (38, 141 and 44 nodes do) | 0.33, 0.49, 0.55 | 1.21, 2.06, 2.34 | 0.38, 0.61, 0.68 |
+| Poll: has sent its vote | 1.08, 1.61, 1.68 | 2.31, 3.18, 3.30 | 1.98, 3.00, 3.11 |
+| Commit: has stored the block, from the first node | 0.04, 0.08, 0.17 | 0.21, 0.27, 0.33 | 0.08, 0.13, 0.26 |
+| The last node's commit in the slowest 1% of blocks | 3.82 | 10.08 | 9.38 |
+| **Share of the whole load's time, %: median node / highest** | | | |
+| Computing | 1.1 / 1.3 | 1.5 / 2.7 | 0.9 / 1.5 |
+| Waiting for a core of the shared host | 0.5 / 0.5 | 0.8 / 1.0 | 1.3 / 1.5 |
+| On disk | 0.9 / 1.1 | 1.0 / 2.8 | 1.1 / 1.3 |
+| Sending | 0.5 / 5.2 | 0.4 / 9.9 | 0.2 / 13.0 |
+| Waiting while another node sends | 86.6 | 80.9 | 85.5 |
+| Waiting on a silent channel | 12.9 | 18.7 | 14.2 |
+
+The shares cover the whole load, not each phase up to its 90% mark, which is 89 to 96% of a collection or a poll. Computing and disk overlap with the waiting.
+
+**Why the last were last.**
+- In a poll or a collection, the last node has the last window: it waits for the others. There is no long tail, only a queue for one channel.
+- No node is slow. In `counter`, 118 different nodes were last to commit one of the 249 blocks, none more than 7 times. Where the last one is late by seconds, the delay is one to two and a half rounds,
+  which fits lost frames and a repair in a later plan.
+- The slowest entries are last because they missed a proposal, which costs a whole round. A fifth of them met a change of leader.
+- At 420 entries/s the channel is full: the slowest rows were refused with `Retry-After` for a minute, and the longest wait from acceptance, 47 s, misses the deadline.
+- With 300 depots the slowest rows, nearly all within 45 s of each other, waited three rounds for a proposal. The simulator's run does not show that, and the cause was not traced.
+
+**Conclusions.** The host's load explained the 10.9 s: on an idle host, `counter` is within 5% of the simulator. Nodes compute for 1% of the time and wait for 99%, so
+faster code gains nothing. What counts is how they coordinate: fewer bytes per round, and fewer entries that miss a proposal.

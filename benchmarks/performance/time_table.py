@@ -110,16 +110,13 @@ def print_phases(run: Run) -> None:
         if run.from_s <= commits[0][0] < run.until_s:
             phases["Commit: has stored the block"].append([time_s - commits[0][0] for time_s, _ in commits])
             last_nodes[commits[-1][1]] += 1
-    print(
-        "\n| Phase, seconds from its start (median / p99) | Count | Nodes | Half | 90% | Last |\n|---|---|---|---|---|---|"
-    )
+    print("\n| Phase, seconds from its start (median / p99) | Count | Nodes | Half | 90% | Last |")
+    print("|---|---|---|---|---|---|")
     for name, samples in phases.items():
         columns = [sorted(get_percentile(times_s, share) for times_s in samples if times_s) for share in (0.5, 0.9, 1)]
         cells = (f"{get_percentile(column, 0.5):.2f} / {get_percentile(column, 0.99):.2f} |" for column in columns)
         print(f"| {name} | {len(samples)} | {statistics.median(map(len, samples)):.0f} |", *cells)
-    print(
-        f"\n{len(last_nodes)} different nodes were last to commit a block, none more than {max(last_nodes.values())} times."
-    )
+    print(f"\n{len(last_nodes)} nodes were last to commit a block, none more than {max(last_nodes.values())} times.")
 
 
 def print_node_shares(run: Run) -> None:
