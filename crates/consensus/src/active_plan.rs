@@ -33,6 +33,10 @@ pub struct ActivePlan {
     heard_nodes: NodeSet,
     /// The nodes that were heard with a symbol of the plan or its proposal.
     symbol_senders: NodeSet,
+    /// The starts of those symbols' windows, in ascending order.
+    symbol_starts: Vec<GridTime>,
+    /// The same for the votes and statuses that were due.
+    reply_starts: Vec<GridTime>,
     /// The time from which this node has known the windows.
     min_start: GridTime,
     /// The nodes of the backbone that have passed on reports.
@@ -63,6 +67,11 @@ fn list_own_windows(schedule: &Schedule, index: NodeIndex, rng: &mut impl Rng) -
         windows.sort_by_key(|window| window.start);
     }
     windows
+}
+
+/// Returns whether a node that has the plan must transmit in a window with `duty`.
+fn is_reply_due(duty: Duty) -> bool {
+    matches!(duty, Duty::Vote | Duty::Status { is_optional: false })
 }
 
 fn find_last_window(windows: &[Window], duties: &[Duty]) -> Option<Window> {
@@ -105,6 +114,8 @@ impl ActivePlan {
             deferred_count: 0,
             heard_nodes: NodeSet::new(),
             symbol_senders: NodeSet::new(),
+            symbol_starts: Vec::new(),
+            reply_starts: Vec::new(),
             min_start,
             backbone_senders: NodeSet::new(),
             relayed_nodes: Default::default(),
@@ -229,8 +240,12 @@ impl ActivePlan {
     /// Records `frame` in `window`.
     pub fn record_frame(&mut self, window: &Window, frame: &Frame) {
         self.heard_nodes.insert(window.sender);
+        if is_reply_due(window.duty) {
+            self.reply_starts.push(window.start);
+        }
         if matches!((window.duty, frame), (Duty::Proposal(_) | Duty::Plan(None), Frame::Symbol(_))) {
             self.symbol_senders.insert(window.sender);
+            self.symbol_starts.push(window.start);
         }
     }
 
@@ -300,6 +315,16 @@ impl ActivePlan {
         self.poll.take().map(|(polled, _)| (polled, heard_voters))
     }
 
+    /// Returns the nodes that were heard in their first vote or status window. Counting all windows would overrate the
+    /// links of the relays, which have many.
+    fn get_first_repliers(&self) -> NodeSet {
+        let mut senders = NodeSet::new();
+        let windows = self.schedule.windows.iter().filter(|window| is_reply_due(window.duty));
+        let first_windows = windows.filter(|window| senders.insert(window.sender));
+        let is_heard = |window: &&Window| self.reply_starts.binary_search(&window.start).is_ok();
+        first_windows.filter(is_heard).map(|window| window.sender).collect()
+    }
+
     /// Adds what node `index` has heard in this plan to `peers`, when the next plan starts at `next_start`.
     pub fn update_peers(&self, peers: &mut Peers, index: NodeIndex, next_start: GridTime, timing: &Timing) {
         let (schedule, signers) = (&self.schedule, self.tally.get_claimed_signers());
@@ -307,18 +332,19 @@ impl ActivePlan {
         if schedule.plan.leader != index && self.is_obeyed && self.heard_nodes.len() > 2 && next_start >= schedule.end {
             peers.record_silence(schedule, signers);
         }
-        let is_due = |duty| matches!(duty, Duty::Vote | Duty::Status { is_optional: false });
         // Over a dead link, only each round's certificate shows that a node runs.
         let round_slots = next_start.slot().saturating_sub(peers.rounds().get_start(1).slot());
         let max_age_slots = round_slots.clamp(timing.get_entry_timeout_slots(), timing.get_short_term_slots());
         let min_slot = next_start.slot().saturating_sub(max_age_slots);
-        let expected = peers.filter_nodes(schedule.get_senders(is_due), |peer| peer.link.active_slot() >= min_slot);
+        let expected =
+            peers.filter_nodes(schedule.get_senders(is_reply_due), |peer| peer.link.active_slot() >= min_slot);
         // A plan that most nodes have missed says nothing about single links.
         if 4 * self.heard_nodes.len() > expected.len() {
-            peers.record_receptions(expected, self.heard_nodes);
+            peers.record_receptions(expected, self.heard_nodes, self.get_first_repliers());
             if schedule.plan.find_inline_proposal().is_some_and(|inline| inline.parity.is_some()) {
                 peers.record_parity_result(self.heard_nodes, schedule.start);
             }
+            peers.record_symbol_losses(schedule, &self.symbol_starts);
             peers.record_relay_results(schedule, self.min_start, self.symbol_senders);
         }
         if schedule.plan.find_manifest().is_some() {

@@ -395,7 +395,11 @@ impl Leadership {
         let is_led = !self.is_leader_gone(now);
         match &mut self.term {
             Some(term) if term.tenure.is_same_term(&lease) => {
-                term.tenure = Lease { end: lease.end.max(term.tenure.end), ..lease };
+                // A slow poll must leave time for the next round. A later proposal would have got a later end.
+                let is_in_force = now.slot() < term.tenure.end.min(lease.end);
+                let min_slots = Pace::new(lease.pace, &self.timing).get_min_remaining_slots();
+                let min_end = if is_in_force { now.slot() + min_slots } else { 0 };
+                term.tenure = Lease { end: lease.end.max(term.tenure.end).max(min_end), ..lease };
                 self.roster.record_tenure(&lease);
                 term.work.1 += self.round_slots + self.extension_slots * 3 / 4;
                 if term.notice_end.is_none() && now.slot() > term.work.0 + self.timing.get_short_term_slots() {

@@ -54,6 +54,11 @@ impl Pace {
         11 * self.0 / 4 + MARGIN_SLOTS
     }
 
+    /// Returns the least time that a lease has left once its certificate is complete (rule L1).
+    pub fn get_min_remaining_slots(self) -> Slot {
+        self.get_trial_slots() - MARGIN_SLOTS / 2
+    }
+
     /// Returns the lease of the standby and of an established leader (rule L1).
     pub fn get_long_lease_slots(self, timing: &Timing) -> Slot {
         (3 * self.0 + MARGIN_SLOTS).max(timing.get_max_lease_slots())

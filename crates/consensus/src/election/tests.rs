@@ -49,6 +49,15 @@ fn only_the_lottery_winner_succeeds_and_only_after_the_lease() {
 }
 
 #[test]
+fn slow_poll_leaves_time_for_a_round_unless_the_lease_before_it_has_ended() {
+    for (slot, expected_end) in [(430, 520), (490, 560), (510, 520)] {
+        let mut leadership = create_follower();
+        assert!(leadership.adopt_lease(Lease { end: 520, ..LEASE }, GridTime::of_slot(slot)));
+        assert_eq!(leadership.tenure().unwrap().end, expected_end, "certificate in slot {slot}");
+    }
+}
+
+#[test]
 fn silence_opens_a_vacancy_before_the_lease_ends() {
     assert_eq!(create_follower().get_vacancy(420).map(|vacancy| vacancy.cause), Some(VacancyCause::Silence));
 }

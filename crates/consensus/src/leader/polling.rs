@@ -95,7 +95,7 @@ impl Leader {
                 && manifest.is_none()
                 && !needs_certificate
                 && (context.leadership.is_certified() || context.is_handover())
-                && self.reach.is_steady(context)
+                && (self.reach.is_steady(context) || self.reach.is_degraded() && estimate_excess_loss(context) == 1.0)
                 && policy.allows_inline_proposal();
             if poll.is_inline {
                 // A laggard may lack the published certificate and the chunks.
@@ -168,7 +168,12 @@ impl Leader {
         let window_count = if self.are_open_windows_used(context) { OPEN_WINDOW_COUNT } else { probes_open_window };
         planner.add_open_windows(context.get_unheard_followers(), window_count);
         let online = context.get_online_followers();
-        let period = if self.reach.is_clean(context) { OFFLINE_STATUS_PERIOD } else { 2 };
+        let period = match context.peers.channel().has_terrain() {
+            // A node that only seems offline may have no other way to reach the leader.
+            true => 1,
+            false if self.reach.is_clean(context) => OFFLINE_STATUS_PERIOD,
+            false => 2,
+        };
         let is_asked =
             |&node: &u16| online.contains(node) || (Slot::from(node) + context.start.slot()).is_multiple_of(period);
         let reporters = context.get_followers().iter().filter(is_asked).collect();

@@ -24,12 +24,14 @@ fn compute_success_rate(probabilities: &[f32], needed_count: usize) -> f32 {
 /// Returns the voters of each copy. `candidates` holds each node with the probability that it answers the plan with a
 /// vote, `delivery_rate` is the share of the vote frames that arrive, and a further plan takes as long as `pass_windows`.
 ///
-/// Windows are added by descending gain, up to the number that minimizes the expected time to `missing_count` votes.
+/// Windows are added by descending gain, up to the number that minimizes the expected time to `missing_count` votes, and
+/// at most `max_window_count`.
 pub fn allocate_votes(
     candidates: &[(NodeIndex, f32)],
     missing_count: usize,
     delivery_rate: f32,
     pass_windows: f32,
+    max_window_count: usize,
 ) -> Vec<NodeSet> {
     let list_windows = |(index, &(_, probability)): (usize, &(NodeIndex, f32))| {
         let get_gain = move |copy: usize| probability * delivery_rate * (1.0 - delivery_rate).powi(copy as i32);
@@ -38,6 +40,7 @@ pub fn allocate_votes(
     let mut windows: Vec<_> = candidates.iter().enumerate().flat_map(list_windows).collect();
     windows.retain(|window| window.0 > MIN_WINDOW_GAIN);
     windows.sort_by(|left, right| right.0.total_cmp(&left.0));
+    windows.truncate(max_window_count);
     let (mut probabilities, mut best) = (vec![0.0; candidates.len()], (f32::MAX, 0));
     for (count, &(gain, index, _)) in (1..).zip(&windows) {
         probabilities[index] += gain;
@@ -64,8 +67,16 @@ mod tests {
     #[test]
     fn running_nodes_vote_repeatedly_and_absent_ones_get_no_window() {
         let candidates = Vec::from_iter((0..52).map(|node| (node, if node < 3 { 0.95 } else { 0.01 })));
-        let copies = allocate_votes(&candidates, 2, 0.7, 50.0);
+        let copies = allocate_votes(&candidates, 2, 0.7, 50.0, usize::MAX);
         assert!(copies.len() >= 2 && copies.iter().all(|voters| voters.is_subset(&NodeSet::full(3))), "{copies:?}");
+    }
+
+    #[test]
+    fn limit_on_the_windows_drops_those_of_the_least_probable_voters() {
+        let candidates = Vec::from_iter((0..65).map(|node| (node, if node < 16 { 0.9 } else { 0.05 })));
+        let count_windows = |copies: &[NodeSet]| copies.iter().map(NodeSet::len).sum::<usize>();
+        assert!(count_windows(&allocate_votes(&candidates, 15, 0.7, 400.0, usize::MAX)) > 48);
+        assert_eq!(allocate_votes(&candidates, 15, 0.7, 400.0, 48), [NodeSet::full(16); 3]);
     }
 
     #[test]

@@ -108,15 +108,17 @@ impl LinkQuality {
         self.estimate_presence(OUTAGE_ODDS) < MIN_PRESENCE
     }
 
-    /// Records evidence that the peer runs. The frames that were missing before an absence say nothing about its link.
+    /// Records evidence that the peer runs.
     pub(super) fn record_activity(&mut self, slot: Slot) {
         self.clear_silence();
-        if slot > std::mem::replace(&mut self.active_slot, slot) + ABSENCE_SLOTS {
-            self.reception_rate.value = self.quality().max(INITIAL_LINK_QUALITY);
-        }
+        self.active_slot = slot;
     }
 
+    /// Records a frame of the peer. Those that were missing before an absence say nothing about its link.
     pub(super) fn record_frame(&mut self, slot: Slot) {
+        if slot > self.active_slot + ABSENCE_SLOTS {
+            self.reception_rate.value = self.quality().max(INITIAL_LINK_QUALITY);
+        }
         self.record_activity(slot);
         self.heard_slot = Some(slot);
     }

@@ -17,7 +17,7 @@ use super::progress::PeerProgress;
 use super::reputation::Reputation;
 use super::rounds::Rounds;
 use super::starvation::Starvation;
-use crate::schedule::{Duty, Schedule};
+use crate::schedule::{Duty, Schedule, Window};
 use crate::timing::Slot;
 use crate::wire::{Grants, Heartbeat, Objection, Position, Progress, Reception, Report, Rows, SizeClass};
 
@@ -25,6 +25,8 @@ use crate::wire::{Grants, Heartbeat, Objection, Position, Progress, Reception, R
 const MAX_REPUDIATOR_COUNT: usize = 6;
 /// A relay is rated only if all of its symbols are lost with a lower probability.
 const MAX_RELAY_LOSS: f32 = 0.15;
+/// A fade that harms a plan lasts far longer than this interval between two symbols of one sender.
+const MAX_SYMBOL_INTERVAL_US: i64 = 150_000;
 
 /// What is known of one node.
 #[derive(Clone, Copy, Debug)]
@@ -174,9 +176,12 @@ impl Peers {
     }
 
     /// Returns whether `depot` must wait in `slot`. One that has refused to authenticate a batch gets into every third block.
+    /// In terrain, honest depots miss every request for a confirmation too often for that.
     pub fn is_throttled(&self, depot: NodeIndex, slot: Slot) -> bool {
         let peer = &self[depot];
-        peer.reputation.is_penalized(slot) && self.rounds.count_rounds_since(peer.demand.batch_time()) < 2
+        !self.channel.has_terrain()
+            && peer.reputation.is_penalized(slot)
+            && self.rounds.count_rounds_since(peer.demand.batch_time()) < 2
     }
 
     /// Returns the share of the frames of `sender` that `receiver` probably gets.
@@ -450,14 +455,15 @@ impl Peers {
         self.channel.record_manifest_failures((0..self.peers.len() as NodeIndex).filter(lacks_chunks).count(), end);
     }
 
-    /// Records which of the online nodes with a window, `expected`, this node received.
-    pub fn record_receptions(&mut self, expected: NodeSet, heard: NodeSet) {
+    /// Records which of the online nodes with a window, `expected`, this node has `heard` in any window, and which of
+    /// them, the `repliers`, in their first.
+    pub fn record_receptions(&mut self, expected: NodeSet, heard: NodeSet, repliers: NodeSet) {
         let incomplete_nodes =
             self.filter_nodes(heard, |peer| matches!(peer.progress.state(), Progress::Incomplete(_)));
         if incomplete_nodes.len() > (heard.len() / 2).max(16) {
             self.channel.record_jam(self.rounds.get_start(0));
         }
-        expected.iter().for_each(|node| self.get_peer_mut(node).link.record_reception(heard.contains(node)));
+        expected.iter().for_each(|node| self.get_peer_mut(node).link.record_reception(repliers.contains(node)));
     }
 
     /// Records the poll at `start` of a proposal that named chunks, in which the reports of `heard` were received.
@@ -488,6 +494,21 @@ impl Peers {
         }
         for ((node, peer), _) in (0..).zip(&mut self.peers).zip(losses).filter(|&(_, loss)| loss < MAX_RELAY_LOSS) {
             peer.reputation.record_relay_result(symbol_senders.contains(node));
+        }
+    }
+
+    /// Records which symbols of `schedule` were lost soon after one of the same sender had arrived. `symbol_starts` has
+    /// the starts of those that arrived, in ascending order.
+    pub fn record_symbol_losses(&mut self, schedule: &Schedule, symbol_starts: &[GridTime]) {
+        let mut previous_windows: Vec<Option<&Window>> = vec![None; MAX_NODE_COUNT];
+        let is_symbol = |window: &&Window| matches!(window.duty, Duty::Proposal(_) | Duty::Plan(None));
+        for window in schedule.windows.iter().filter(is_symbol) {
+            let is_received = symbol_starts.binary_search(&window.start).is_ok();
+            let previous =
+                std::mem::replace(&mut previous_windows[usize::from(window.sender)], is_received.then_some(window));
+            if previous.is_some_and(|previous| window.start - previous.start <= MAX_SYMBOL_INTERVAL_US) {
+                self.channel.record_next_symbol(is_received, self.peers[usize::from(window.sender)].link.quality());
+            }
         }
     }
 

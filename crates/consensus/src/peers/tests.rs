@@ -249,3 +249,12 @@ fn laggard_may_await_entries_if_its_lag_began_small_or_with_a_rotation() {
         assert_eq!(peers.may_await_entries(node, 3), is_expected, "height {height}");
     }
 }
+
+#[test]
+fn relayed_report_after_a_pause_does_not_revive_a_dead_link() {
+    let (mut peers, nodes) = (Peers::new(GridTime(0)), NodeSet::full(2));
+    (0..40).for_each(|_| peers.record_receptions(nodes, NodeSet::new(), NodeSet::new()));
+    peers.record_report(0, Report::default(), 0, GridTime::of_slot(1000), false);
+    peers.record_frame(1, 1000);
+    assert_eq!([0, 1].map(|node| peers[node].link.quality() < super::DEAD_LINK_QUALITY), [true, false]);
+}
