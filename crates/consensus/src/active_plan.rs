@@ -30,6 +30,7 @@ pub struct ActivePlan {
     own_windows: VecDeque<Window>,
     /// How many of the first of them had no final frame at their early lead time.
     deferred_count: usize,
+    has_contended: bool,
     heard_nodes: NodeSet,
     /// The nodes that were heard with a symbol of the plan or its proposal.
     symbol_senders: NodeSet,
@@ -46,6 +47,7 @@ pub struct ActivePlan {
     forwarder: Option<Forwarder>,
     tally: Tally,
     is_summing: bool,
+    has_tried_commit: bool,
     /// The length of an aggregate's window.
     aggregate_us: i64,
     /// The end of the last vote window, until it has passed.
@@ -112,6 +114,7 @@ impl ActivePlan {
             is_obeyed: false,
             was_followed,
             deferred_count: 0,
+            has_contended: false,
             heard_nodes: NodeSet::new(),
             symbol_senders: NodeSet::new(),
             symbol_starts: Vec::new(),
@@ -122,6 +125,7 @@ impl ActivePlan {
             forwarder: find_last_window(&own_windows, &[Duty::Forward]).map(|_| Forwarder::default()),
             tally: Tally::default(),
             is_summing: false,
+            has_tried_commit: false,
             aggregate_us: timing.get_window_us(timing.get_aggregate_bytes()),
             votes_end: last_vote.map(|window| window.start + timing.get_window_us(window.body_bytes)),
             sum_end,
@@ -195,6 +199,12 @@ impl ActivePlan {
         let is_usable = |window: &&Window| matches!(window.duty, Duty::Contention(_)) && window.start >= min_start;
         self.own_windows.extend(self.schedule.windows.iter().filter(is_usable).choose_multiple(rng, count));
         self.own_windows.make_contiguous().sort_by_key(|window| window.start);
+        (self.has_contended, self.deferred_count) = (self.is_contending(), 0);
+    }
+
+    /// Returns whether this node has picked contention windows.
+    pub fn has_contended(&self) -> bool {
+        self.has_contended
     }
 
     /// Returns whether this node has a contention window that is still to come.
@@ -301,6 +311,13 @@ impl ActivePlan {
             && !self.is_summing
             && self.tally.count_unverified_signers() >= min_count;
         self.is_summing |= is_due;
+        is_due.then(|| self.tally.clone())
+    }
+
+    /// Returns the votes to verify for an early commit, once per plan, when they claim `quorum` signers (rule A5).
+    pub fn start_early_commit(&mut self, quorum: usize) -> Option<Tally> {
+        let is_due = !self.has_tried_commit && self.tally.get_claimed_signers().len() >= quorum;
+        self.has_tried_commit |= is_due;
         is_due.then(|| self.tally.clone())
     }
 

@@ -234,6 +234,12 @@ impl Chain {
         block
     }
 
+    /// Replaces the certificate of `candidate`, if that is the last committed block. Returns whether it has changed.
+    pub fn replace_certificate(&mut self, candidate: &Candidate, certificate: Certificate) -> bool {
+        let block = self.recent_blocks.front_mut().filter(|block| block.block_hash == candidate.hash());
+        block.is_some_and(|block| std::mem::replace(&mut block.certificate, certificate) != certificate)
+    }
+
     /// Skips to the verified state `ledger`.
     pub fn install(&mut self, ledger: Ledger) {
         self.view = ChainView { ledger, candidates: VecDeque::new(), tip: None, models: Vec::new() };

@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use slotledger_core_api::{BlockStore, Checkpoint, Commit, RETAINED_CHECKPOINT_COUNT, Ticket};
 use slotledger_ledger::{
-    Card, CertifiedBlock, CommitProof, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory, ItemIndex, Ledger,
-    PastEntry,
+    Card, Certificate, CertifiedBlock, CommitProof, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory,
+    ItemIndex, Ledger, PastEntry,
 };
 use slotledger_replica::{Candidate, Gap, Store, Submission, SubmissionState, Transaction, WriteBatch};
 
@@ -215,6 +215,14 @@ impl Transaction for Disk {
 
     fn insert_block(&mut self, commit: &Commit) -> Result<(), String> {
         self.chain.lock().blocks.insert(commit.header.height, Arc::new(commit.block.clone()));
+        Ok(())
+    }
+
+    fn replace_certificate(&mut self, height: u64, certificate: &Certificate) -> Result<(), String> {
+        let mut chain = self.chain.lock();
+        let block =
+            chain.blocks.get_mut(&height).ok_or(format!("replaced the certificate of missing block {height}"))?;
+        Arc::make_mut(block).certificate = *certificate;
         Ok(())
     }
 

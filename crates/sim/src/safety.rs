@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use slotledger_core_api::{Commit, Installation};
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
-use slotledger_ledger::{CertifiedBlock, Committee, Ledger};
+use slotledger_ledger::{Certificate, CertifiedBlock, Committee, Ledger};
 
 /// The history that the honest nodes have committed so far.
 pub struct SafetyChecker {
@@ -51,13 +51,27 @@ impl SafetyChecker {
         }) {
             return Err(format!("committed another block than other nodes at height {height}"));
         }
-        if first.is_none_or(|first| first.certificate != block.certificate) {
-            self.check_certificate(block)?;
-        }
-        if first.is_none() && commit.header.next_committee_hash != commit.parent_header.next_committee_hash {
+        let is_first = first.is_none();
+        self.check_new_certificate(block)?;
+        if is_first && commit.header.next_committee_hash != commit.parent_header.next_committee_hash {
             self.committees.push((height, commit.next_committee.clone()));
         }
-        self.record_block(block);
+        Ok(())
+    }
+
+    /// Checks `certificate`, which replaces that of the committed block at `height`.
+    pub fn check_replacement(&mut self, height: u64, certificate: Certificate) -> Result<(), String> {
+        let block =
+            self.blocks.get(&height).ok_or(format!("replaced the certificate of uncommitted block {height}"))?;
+        self.check_new_certificate(&CertifiedBlock { certificate, ..(**block).clone() })
+    }
+
+    /// Checks the certificate of `block` unless it is the last one seen at that height, which most nodes store.
+    fn check_new_certificate(&mut self, block: &CertifiedBlock) -> Result<(), String> {
+        if self.blocks.get(&block.block.height).is_none_or(|known| known.certificate != block.certificate) {
+            self.check_certificate(block)?;
+            self.blocks.insert(block.block.height, Arc::new(block.clone()));
+        }
         Ok(())
     }
 

@@ -106,6 +106,12 @@ impl ChunkCode {
         self.parities.len()
     }
 
+    /// Returns whether some parity covers a chunk that is unknown.
+    pub fn lacks_covered_chunk(&self) -> bool {
+        let is_covered = |index| self.parities.iter().any(|(_, parity)| self.count_covered_symbols(parity, index) > 0);
+        self.sources.iter().enumerate().any(|(index, source)| source.vector.is_none() && is_covered(index))
+    }
+
     /// Adds the `data` of the chunk with `index`, unless it exceeds its window.
     pub fn add_chunk(&mut self, index: u16, data: &[u8]) {
         if let Some(source) = self.sources.get_mut(usize::from(index)).filter(|source| data.len() <= source.byte_count)

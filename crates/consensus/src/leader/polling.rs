@@ -98,8 +98,9 @@ impl Leader {
                 && (self.reach.is_steady(context) || self.reach.is_degraded() && estimate_excess_loss(context) == 1.0)
                 && policy.allows_inline_proposal();
             if poll.is_inline {
-                // A laggard may lack the published certificate and the chunks.
-                let has_laggard = !context.filter_by_progress(Progress::is_lagging).is_empty();
+                // A laggard may lack the published certificate and the chunks, unless it has only missed a plan.
+                let follows_plans = |node| self.reach.is_clean(context) && context.is_near(node);
+                let has_laggard = !context.filter_by_progress(Progress::is_lagging).iter().all(follows_plans);
                 let published_votes = self.published_votes.filter(|_| !has_laggard).map(Votes);
                 let code = context.chunk_code.filter(|_| !has_laggard && self.allows_parity(context));
                 let parity = code

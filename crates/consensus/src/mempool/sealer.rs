@@ -102,6 +102,8 @@ impl SealContext<'_> {
 pub struct Sealer {
     /// The answer to the latest grant. `None` inside stands for a running job.
     batch: Option<(BatchKey, Option<Vec<u8>>)>,
+    /// Whether a chunk of it has gone to the radio.
+    is_batch_sent: bool,
     /// The last unsigned batches, the newest first, each with its parent's hash.
     unsigned_offers: VecDeque<(Digest, OfferedBatch)>,
     /// The sealed signature on one of them.
@@ -147,7 +149,7 @@ impl Sealer {
             self.unsigned_offers.truncate(1);
             self.unsigned_offers.push_front((base.block_hash(), offer.clone()));
         }
-        self.batch = Some((key, None));
+        (self.batch, self.is_batch_sent) = (Some((key, None)), false);
         let seal = context.create_seal_job(leader, offer, is_signed, scope, rows);
         Some(move || Sealed::Batch(key, seal()))
     }
@@ -199,8 +201,15 @@ impl Sealer {
         (self.batch, self.unscheduled_batch, self.unsigned_offers) = Default::default();
     }
 
+    /// Drops the answer to the latest grant if it is unsigned, sealed and not sent yet, so that the next has more entries.
+    pub fn discard_unsent_batch(&mut self) {
+        if self.batch.take_if(|(key, bytes)| !key.is_signed && bytes.is_some() && !self.is_batch_sent).is_some() {
+            self.unsigned_offers.pop_front();
+        }
+    }
+
     /// Returns this depot's chunk with `chunk_index` in `schedule`.
-    pub fn get_chunk(&self, schedule: &Schedule, chunk_index: u16) -> Option<Vec<u8>> {
+    pub fn take_chunk(&mut self, schedule: &Schedule, chunk_index: u16) -> Option<Vec<u8>> {
         let (chunk, grants) = (&schedule.chunks[usize::from(chunk_index)], schedule.plan.find_grants()?);
         if chunk.is_confirmation {
             let (key, bytes) = self.confirmation.as_ref()?;
@@ -208,15 +217,17 @@ impl Sealer {
         }
         let is_current = |key: &BatchKey| (key.leader, key.parent) == (schedule.plan.leader, grants.parent);
         let bytes = self.batch.as_ref().filter(|(key, _)| is_current(key))?.1.as_ref()?;
+        self.is_batch_sent = true;
         let data = bytes.get(chunk.range.start..chunk.range.end.min(bytes.len()))?;
         (!data.is_empty()).then(|| data.to_vec())
     }
 
     /// Returns the chunk of this `depot` for a contention window of `plan`.
-    pub fn get_contended_chunk(&self, plan: &Plan, depot: NodeIndex) -> Option<Vec<u8>> {
+    pub fn take_contended_chunk(&mut self, plan: &Plan, depot: NodeIndex) -> Option<Vec<u8>> {
         let parent = plan.find_grants()?.parent;
         let is_current = |key: &BatchKey| (key.leader, key.parent) == (plan.leader, parent) && !key.is_empty;
         let bytes = self.batch.as_ref().filter(|(key, _)| is_current(key))?.1.as_ref()?;
+        self.is_batch_sent = true;
         Some([&[depot as u8], &bytes[..]].concat())
     }
 

@@ -54,7 +54,11 @@ impl Core for Node {
         let had_vote = self.get_vote().is_some();
         self.outbox.record_sync(id);
         self.health.record_sync(self.now);
+        let sendable_count = self.mempool.count_sendable(self.chain.ledger());
         self.mempool.record_sync(id);
+        if self.mempool.count_sendable(self.chain.ledger()) > sendable_count {
+            self.offer_late_entries();
+        }
         if self.vote_log.record_sync(id) {
             self.mempool.release_boot_entry();
             self.host_speed.finish_sync(self.now);
@@ -82,6 +86,9 @@ impl Core for Node {
             }
             Computed::Ballot(result, request_time) => self.open_ballot(result, request_time),
             Computed::Certificate(Some((ballot, votes))) => self.apply_certificate(&ballot, votes),
+            Computed::EarlyCertificate(result) => {
+                result.into_iter().for_each(|(ballot, votes)| self.commit_early(&ballot, votes))
+            }
             Computed::Sum(plan_start, summation) => self.apply_sum(plan_start, &summation),
             Computed::Download(downloader, outcome) => self.apply_download(downloader, *outcome),
             Computed::Segment(segment) => self.apply_segment(*segment),

@@ -83,6 +83,12 @@ impl Node {
         self.grid.coded_round.as_mut().filter(|round| round.plan_start == start)
     }
 
+    /// Returns the code over the current plan's chunks.
+    pub(super) fn find_collecting_code(&self) -> Option<&ChunkCode> {
+        let start = self.schedule()?.start;
+        self.grid.coded_round.as_ref().filter(|round| round.plan_start == start).map(|round| &round.code)
+    }
+
     /// Keeps the chunk with `index` in the current plan, as its depot has sent it.
     pub(super) fn record_coded_chunk(&mut self, index: u16, data: &[u8]) {
         self.find_collecting_round().into_iter().for_each(|round| round.code.add_chunk(index, data));

@@ -13,6 +13,9 @@ const MIN_GRANT_LIMIT_BYTES: usize = 80;
 /// If this many leaders in a row have left out a depot's chunks, the chunks are probably invalid.
 const MAX_DROPPED_TERM_COUNT: u8 = 2;
 
+/// The time constant of the request rate, in rounds.
+const RATE_ROUND_COUNT: f32 = 24.0;
+
 /// One depot's grant, and what the next block has made of it.
 pub(super) struct GrantUse {
     pub granted_bytes: usize,
@@ -31,6 +34,8 @@ pub(super) struct GrantUse {
 pub struct Demand {
     mean_bytes: f32,
     request_rate: f32,
+    /// Whether `request_rate` counts the current round.
+    is_round_counted: bool,
     credit_bytes: f32,
     batch_time: GridTime,
     batch_height: u64,
@@ -56,7 +61,7 @@ impl Demand {
         self.mean_bytes
     }
 
-    /// Returns the moving average, over many rounds, of whether it had a request.
+    /// Returns the moving average, over many rounds, of whether it had a request or a batch.
     pub fn request_rate(&self) -> f32 {
         self.request_rate
     }
@@ -99,7 +104,8 @@ impl Demand {
     /// Records a round of `duration_s` in which the depot asked for `request_bytes`.
     pub(super) fn finish_round(&mut self, request_bytes: usize, duration_s: f32) {
         self.credit_bytes = (self.credit_bytes + GUARANTEED_BYTES_PER_S * duration_s).clamp(0.0, MAX_CREDIT_BYTES);
-        self.request_rate += (f32::from(request_bytes > 0) - self.request_rate) / 24.0;
+        self.is_round_counted = request_bytes > 0;
+        self.request_rate += (f32::from(self.is_round_counted) - self.request_rate) / RATE_ROUND_COUNT;
         self.mean_bytes += (request_bytes as f32 - self.mean_bytes) / 3.0;
     }
 
@@ -117,6 +123,9 @@ impl Demand {
 
     pub(super) fn record_batch(&mut self, height: u64, time: GridTime) {
         (self.batch_time, self.batch_height) = (time, height);
+        if !std::mem::replace(&mut self.is_round_counted, true) {
+            self.request_rate += 1.0 / RATE_ROUND_COUNT;
+        }
     }
 
     pub(super) fn record_grant_use(&mut self, grant: &GrantUse) {

@@ -1,9 +1,9 @@
-//! The mechanisms that shorten a round on a clean channel (rules D9 and E7).
+//! The mechanisms that shorten a round on a clean channel (rules A5, D9 and E7).
 
-use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN};
+use slotledger_consensus::batch::{Envelope, MAC_BYTES, PAIR_KEY_DOMAIN};
 use slotledger_consensus::dissemination::erasure::compute_object_id;
 use slotledger_consensus::wire::*;
-use slotledger_crypto::NodeSet;
+use slotledger_crypto::{Aggregate, NodeIndex, NodeSet};
 
 use crate::harness::{LEADER, PEERS, Script, TARGET, create_issue, create_key};
 
@@ -60,4 +60,71 @@ fn a_depot_contends_only_with_a_waiting_entry_and_without_a_grant() {
     let pair_key = create_key(LEADER).derive_shared_secret(&create_key(TARGET).public_key(), PAIR_KEY_DOMAIN);
     assert!(Envelope::open(&chunks[0][1..], false, &pair_key, 1).is_some_and(|envelope| !envelope.rows.is_empty()));
     assert_eq!(collect_chunks(&mut script, [TARGET].into_iter().collect()), [chunks[0][1..].to_vec()]);
+}
+
+#[test]
+fn an_entry_that_arrives_after_the_plan_still_uses_its_windows() {
+    for depot in [TARGET, 2] {
+        let mut script = Script::new();
+        script.ensure_lease();
+        let (parent, sizes) = (get_hash_prefix(&script.get_ledger().block_hash()), vec![SizeClass::round_up(13)]);
+        let grants = Grants { parent, depots: NodeSet::from_iter([depot]), sizes, copy_count: 1, ..Grants::default() };
+        let sections = vec![Section::Batches(grants), Section::Contention(8)];
+        script.send_plan(Plan { sections, ..Plan::default() }, LEADER);
+        script.submit_issues(&[1]);
+        script.finish_plan();
+        let has_rows = |frame: &Frame| matches!(frame, Frame::Chunk(data) if data.len() > 1 + MAC_BYTES);
+        assert!(script.host.frames.iter().any(has_rows), "grant for depot {depot}: {:?}", script.host.frames);
+    }
+}
+
+/// Polls the target to finalize a block with a batch of `depot`. A relay then sends the sum that `create_votes` makes
+/// of the ballot's message. Returns the script, the proposal's identifier and the message.
+fn relay_aggregate(
+    depot: NodeIndex,
+    create_votes: impl Fn(&Script, &[u8]) -> Aggregate,
+) -> (Script, ObjectId, Vec<u8>) {
+    let mut script = Script::new();
+    script.submit_issues(&[1]);
+    let block = Script::execute_batch(&script.get_ledger(), depot, vec![create_issue(1)]);
+    script.introduce_block(&block);
+    let (mut attestation, message) = script.attest_block(&block, Origin::Notarize(1));
+    attestation.votes = script.sign_aggregate(&[TARGET, LEADER, 2], &message);
+    let id = script.send_proposal(2, Motion::Finalize(get_hash_prefix(&block.hash()), attestation, None));
+    let sections = vec![
+        Section::Votes { voters: NodeSet::from_iter([TARGET]), uses_owner_windows: false },
+        Section::Reports {
+            reporters: NodeSet::new(),
+            aggregate_count: 1,
+            spacing_ms: 50,
+            summary_count: 0,
+            summary_bytes: 0,
+        },
+    ];
+    script.send_plan(Plan { proposal: Some(id), relays: vec![2], sections, ..Plan::default() }, LEADER);
+    let message = script.host.node.ballot().unwrap().message.clone();
+    let frame = Frame::Aggregate(id[0], create_votes(&script, &message));
+    script.host.deliver_in_window(2, &frame);
+    (script, id, message)
+}
+
+#[test]
+fn a_depot_commits_its_entries_from_overheard_votes_and_then_stores_the_published_certificate() {
+    let (mut script, id, message) = relay_aggregate(TARGET, |script, message| script.sign_aggregate(&[1, 2], message));
+    assert_eq!(script.host.disk.blocks[1].certificate.aggregate.signers, NodeSet::full(3));
+
+    let votes = script.sign_aggregate(&PEERS, &message);
+    script.run_plan(Plan { proposal: Some(id), certificate: Some(Votes(votes)), ..Plan::default() });
+    assert_eq!(script.host.disk.blocks[1].certificate.aggregate, votes);
+    assert_eq!(script.host.node.chain().get_block(2).unwrap().certificate.aggregate, votes);
+}
+
+#[test]
+fn a_depot_commits_early_only_its_own_entries_and_only_with_a_valid_quorum() {
+    let get_height = |(script, ..): (Script, _, _)| script.get_ledger().height();
+    assert_eq!(get_height(relay_aggregate(LEADER, |script, message| script.sign_aggregate(&PEERS, message))), 1);
+    assert_eq!(get_height(relay_aggregate(TARGET, |script, message| script.sign_aggregate(&[2], message))), 1);
+    for index in 1..3 {
+        assert_eq!(get_height(relay_aggregate(TARGET, |script, message| script.list_invalid_votes(message)[index])), 1);
+    }
 }

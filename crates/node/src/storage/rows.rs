@@ -72,11 +72,23 @@ impl StoredBlock {
     pub(super) fn encode_row(commit: &Commit) -> Vec<u8> {
         let rejections: Vec<_> =
             commit.outcomes.iter().enumerate().filter(|(_, outcome)| **outcome != Outcome::Applied).collect();
-        let mut bytes =
-            postcard::to_stdvec(&(commit.header.effects_hash, rejections)).expect("outcomes are serializable");
-        bytes.extend(BlockSalt::encode_prefix(commit.salt));
-        bytes.extend(commit.block.to_bytes());
-        append_checksum(&commit.block.block.height.to_le_bytes(), bytes)
+        Self::encode_fields(&commit.block, commit.header.effects_hash, commit.salt, &rejections)
+    }
+
+    pub(super) fn to_row(&self) -> Vec<u8> {
+        Self::encode_fields(&self.block, self.effects_hash, self.salt, &self.rejections)
+    }
+
+    fn encode_fields(
+        block: &CertifiedBlock,
+        effects_hash: Digest,
+        salt: Option<BlockSalt>,
+        rejections: &[(usize, impl Serialize)],
+    ) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(&(effects_hash, rejections)).expect("outcomes are serializable");
+        bytes.extend(BlockSalt::encode_prefix(salt));
+        bytes.extend(block.to_bytes());
+        append_checksum(&block.block.height.to_le_bytes(), bytes)
     }
 
     pub(super) fn decode_row(height: u64, data: &[u8]) -> Result<Self, StorageFault> {
