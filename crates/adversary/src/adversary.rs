@@ -168,10 +168,16 @@ fn decode_turn(node: &Node, start: LocalTime, payload: &[u8]) -> Option<Turn> {
         None => (time, MAX_BODY_BYTES),
     };
     let mut turn = Turn::new(start, window.map(|window| window.duty), body_bytes);
-    turn.set_content(match node.link().peek_body(start, payload) {
+    let content = match node.link().peek_body(start, payload) {
         Some(body) => Frame::from_bytes(&body).map_or(Content::Body(body), Content::Frame),
         None => Content::Payload(payload.to_vec()),
-    });
+    };
+    if let Content::Frame(Frame::ExtendedVote(report, signature, fragment)) = content {
+        turn.fragment = Some(fragment);
+        turn.set_frame(Frame::Vote(report, signature));
+    } else {
+        turn.set_content(content);
+    }
     Some(turn)
 }
 

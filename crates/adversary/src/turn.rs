@@ -1,7 +1,7 @@
 //! One transmit opportunity of a hostile node, and what each receiver gets in it.
 
 use slotledger_consensus::schedule::Duty;
-use slotledger_consensus::wire::{Frame, Report};
+use slotledger_consensus::wire::{Fragment, Frame, Report};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeSet};
 use slotledger_link::{GridTime, SLOT_US};
 
@@ -25,13 +25,15 @@ pub struct Turn {
     pub shift_us: i64,
     /// Replaces the true hop count in an owner frame.
     pub hop_count: Option<u8>,
+    /// Extends each vote among the variants.
+    pub fragment: Option<Fragment>,
     /// A receiver gets the first variant that includes it. Empty if the node stays silent.
     pub variants: Vec<(Content, NodeSet)>,
 }
 
 impl Turn {
     pub fn new(start: GridTime, duty: Option<Duty>, body_bytes: usize) -> Self {
-        Self { start, duty, body_bytes, shift_us: 0, hop_count: None, variants: Vec::new() }
+        Self { start, duty, body_bytes, shift_us: 0, hop_count: None, fragment: None, variants: Vec::new() }
     }
 
     pub fn is_owner_window(&self) -> bool {

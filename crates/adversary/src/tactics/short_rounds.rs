@@ -2,7 +2,7 @@
 
 use slotledger_consensus::batch::{CONTENTION_ROW_BYTES, Envelope, PAIR_KEY_DOMAIN};
 use slotledger_consensus::schedule::{Duty, Window};
-use slotledger_consensus::wire::{Frame, InlineProposal, Plan, Section, SizeClass};
+use slotledger_consensus::wire::{Fragment, Frame, InlineProposal, ObjectKind, Plan, Section, SizeClass, Symbol};
 use slotledger_link::GridTime;
 
 use super::entries::create_receipt;
@@ -84,6 +84,25 @@ impl Tactic for FalseInline {
         if context.is_leading() && reveals_certificate {
             turn.hide_from(context.coalition.get_victims(NODES_PER_ECLIPSED_DEPOT));
         }
+    }
+}
+
+/// Under an honest leader, sends wrong fragments and wrong symbols of the plan as an owner. The leader receives the right
+/// ones, so that it suspects nobody and goes on counting on them.
+pub struct FalseFragments;
+
+impl Tactic for FalseFragments {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        let frame = turn.get_frame().cloned().filter(|_| turn.is_owner_window() && !context.is_coalition_leading());
+        let mut frame = match (frame, turn.fragment.clone()) {
+            (Some(Frame::Vote(report, signature)), Some(fragment)) => Frame::ExtendedVote(report, signature, fragment),
+            (Some(Frame::Symbol(symbol)), _) if symbol.kind == ObjectKind::Plan => Frame::Symbol(symbol),
+            _ => return,
+        };
+        if let Frame::ExtendedVote(_, _, Fragment { data, .. }) | Frame::Symbol(Symbol { data, .. }) = &mut frame {
+            data.iter_mut().for_each(|byte| *byte ^= 1);
+        }
+        turn.add_variant(frame, context.get_honest_followers());
     }
 }
 

@@ -8,7 +8,8 @@ use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_link::GridTime;
 
 use super::elimination::Elimination;
-use crate::wire::{ObjectId, ObjectKind, SYMBOL_INDEX_COUNT, Symbol};
+use super::fragments::{Fragments, combine_pieces};
+use crate::wire::{Fragment, ObjectId, ObjectKind, SYMBOL_INDEX_COUNT, Symbol};
 
 /// The bytes that precede an object in its source symbols: its length and four bytes of its identifier.
 pub const OBJECT_HEADER_BYTES: usize = 6;
@@ -41,7 +42,7 @@ pub fn get_repair_index(time: GridTime) -> u16 {
     FIRST_REPAIR_INDEX + (time.0 / 3900).rem_euclid((SYMBOL_INDEX_COUNT - FIRST_REPAIR_INDEX).into()) as u16
 }
 
-fn derive_coefficients(index: u16, source_count: usize) -> Vec<u8> {
+pub(super) fn derive_coefficients(index: u16, source_count: usize) -> Vec<u8> {
     let mut coefficients = vec![0; source_count];
     match coefficients.get_mut(usize::from(index)) {
         Some(coefficient) => *coefficient = 1,
@@ -116,6 +117,12 @@ impl Encoder {
             }
         }
         Symbol { kind: self.kind, object_tag: [self.id[0], self.id[1]], source_count: source_count as u8, index, data }
+    }
+
+    /// Returns the fragment with `index` and `data_bytes` above 0, unless the object is too large for fragments.
+    pub fn encode_fragment(&self, index: u16, data_bytes: usize) -> Option<Fragment> {
+        let data = combine_pieces(&self.sources, self.symbol_bytes, data_bytes, index)?;
+        Some(Fragment { object_tag: [self.id[0], self.id[1]], data })
     }
 
     /// Returns whether `symbol` is a true symbol of the object.
@@ -194,6 +201,7 @@ pub struct Decoder {
     credit: usize,
     /// The object's known bytes with the number of symbols that they need, until they prove wrong.
     known_bytes: Option<(KnownBytes, usize)>,
+    fragments: Fragments,
 }
 
 impl Decoder {
@@ -248,6 +256,19 @@ impl Decoder {
         let is_wrong = |equation: &&Equation| equation.sender.is_some() && !encoder.verify_symbol(&equation.symbol);
         let polluters = self.equations.iter().filter(is_wrong).filter_map(|equation| equation.sender).collect();
         Some((encoder, polluters))
+    }
+
+    /// Returns whether this decoder collects the plan that `fragment` names.
+    pub fn accepts_fragment(&self, fragment: &Fragment) -> bool {
+        let first = self.equations.first().map(|equation| &equation.symbol);
+        first.is_some_and(|first| (first.kind, first.object_tag) == (ObjectKind::Plan, fragment.object_tag))
+    }
+
+    /// Adds the `fragment` with `index`. Returns the object once it is known.
+    pub fn add_fragment(&mut self, index: u16, fragment: Fragment) -> Option<Encoder> {
+        self.fragments.add_fragment(index, fragment);
+        let symbols = Vec::from_iter(self.equations.iter().map(|equation| &equation.symbol));
+        parse_sources(symbols.first()?, &self.fragments.solve_sources(&symbols)?)
     }
 
     /// Decodes with the known bytes, and drops them after the last attempt.
@@ -305,7 +326,7 @@ fn parse_sources(symbol: &Symbol, sources: &[u8]) -> Option<Encoder> {
 }
 
 /// Solves the first independent `rows`. Returns the concatenated sources, if the rank suffices.
-fn solve_equations(mut rows: impl Iterator<Item = Vec<u8>>, source_count: usize) -> Option<Vec<u8>> {
+pub(super) fn solve_equations(mut rows: impl Iterator<Item = Vec<u8>>, source_count: usize) -> Option<Vec<u8>> {
     let mut elimination = Elimination::new(source_count);
     while !elimination.is_complete() {
         elimination.add_row(rows.next()?);

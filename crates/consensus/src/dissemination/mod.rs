@@ -3,6 +3,7 @@
 mod elimination;
 pub mod erasure;
 pub(crate) mod forwarding;
+pub(crate) mod fragments;
 pub(crate) mod objects;
 pub(crate) mod overheard;
 pub(crate) mod parity;

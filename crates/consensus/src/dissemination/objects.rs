@@ -7,7 +7,7 @@ use rand::Rng;
 use slotledger_crypto::{NodeIndex, NodeSet};
 
 use super::erasure::{Decoder, Encoder, KnownBytes};
-use crate::wire::{ObjectId, ObjectKind, Symbol};
+use crate::wire::{Fragment, ObjectId, ObjectKind, Symbol};
 
 const MAX_DECODER_COUNT: usize = 24;
 const MAX_OBJECTS_PER_KIND: usize = 3;
@@ -77,6 +77,15 @@ impl Dissemination {
         };
         let has_faded = 3 * self.decoders.swap_remove(index).0.count_first_symbols() < object.get_source_count();
         Delivery { object: Some(self.insert_object(object)), polluters, has_faded }
+    }
+
+    /// Adds the `fragment` with `index` to the fullest decoder of its plan. Returns the plan that it completes.
+    pub fn handle_fragment(&mut self, index: u16, fragment: Fragment) -> Option<Arc<Encoder>> {
+        let decoders = self.decoders.iter().enumerate().filter(|(_, (decoder, _))| decoder.accepts_fragment(&fragment));
+        let (decoder_index, _) = decoders.max_by_key(|(_, (decoder, _))| decoder.get_symbol_count())?;
+        let object = self.decoders[decoder_index].0.add_fragment(index, fragment)?;
+        self.decoders.swap_remove(decoder_index);
+        Some(self.insert_object(object))
     }
 
     /// Returns the new decoder's index. Single symbols of invented objects displace each other, not a real transfer.

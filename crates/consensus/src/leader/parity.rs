@@ -10,7 +10,7 @@ pub const RELAY_FRAME_COUNT: usize = 7;
 const MIN_SYMBOL_COUNT: usize = 3;
 const SYMBOL_PERCENT: usize = 7;
 /// The owners that send parity before the votes.
-const OWNER_FRAME_COUNT: f32 = 3.0;
+const OWNER_FRAME_COUNT: f32 = 2.2;
 /// The standard deviations by which a voter's parity exceeds the symbols that it lacks, and the same if nearly every
 /// voter is needed.
 const MARGIN_DEVIATIONS: f32 = 3.3;

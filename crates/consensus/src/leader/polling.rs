@@ -35,6 +35,10 @@ const OFFLINE_STATUS_PERIOD: Slot = 5;
 /// The voters form this many classes by their request rate, of at least this size. Each class costs a set in the plan.
 const VOTER_CLASS_COUNT: usize = 3;
 const MIN_CLASS_SIZE: usize = 12;
+/// With a lower yield, the poll does not count on the votes inside the aggregates.
+const MIN_AGGREGATOR_YIELD_RATE: f32 = 0.95;
+/// The owners after the votes that almost always send an aggregate.
+const OWNER_AGGREGATE_COUNT: usize = 2;
 pub(super) const OPEN_WINDOW_COUNT: u8 = 16;
 
 impl Leader {
@@ -148,10 +152,22 @@ impl Leader {
         let symbol_count = usize::from(poll.transfer.leader_count + poll.transfer.relay_count);
         let proposal_us =
             symbol_count as i64 * SLOT_US / timing.count_lent_windows(poll.transfer.symbol_bytes.into()) as i64;
-        let first_slot = (context.start + proposal_us + context.vote_us + 2 * SLOT_US).slot();
+        let is_clean = poll.is_inline && self.reach.is_clean(context);
+        // The plan of an inline proposal takes about as long as the proposal alone would.
+        let plan_us = if is_clean { SLOT_US / 2 } else { 2 * SLOT_US };
+        let first_slot = (context.start + proposal_us + context.vote_us + plan_us).slot();
         let slot_count = poll.count_missing_votes() / timing.count_lent_windows(VOTE_BYTES) + 1;
         let owners = (first_slot..).take(slot_count).filter_map(context.find_free_owner).collect();
-        let voters = poll.select_voters(context, self.reach.yield_rate, owners, &mut self.rng);
+        let mut aggregators = NodeSet::new();
+        let has_faults = !context.peers.suspects().is_empty()
+            || context.peers.rounds().has_recent_amendment(context.start.slot())
+            || self.reach.yield_rate < MIN_AGGREGATOR_YIELD_RATE;
+        if is_clean && !has_faults && !context.are_voters_scarce() {
+            let last_owners = (first_slot + slot_count as Slot..).take(OWNER_AGGREGATE_COUNT);
+            aggregators = (last_owners.filter_map(context.find_free_owner).collect::<NodeSet>())
+                .union(&planner.select_aggregators(poll.required, &mut self.rng));
+        }
+        let voters = poll.select_voters(context, self.reach.yield_rate, owners, aggregators, &mut self.rng);
         // Busy depots vote last, so that their requests are recent.
         let mut ranked_voters = Vec::from_iter(voters.iter());
         let get_rate = |node: &NodeIndex| context.peers[*node].demand.request_rate();

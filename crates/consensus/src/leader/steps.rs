@@ -12,18 +12,38 @@ use super::policy::LeaderPolicy;
 use super::poll::Poll;
 use super::polling::OPEN_WINDOW_COUNT;
 use super::proposer::Intent;
-use super::redundancy::{PLAN_FAILURE_RATE, add_common_loss_margin, select_transfer_with};
+use super::redundancy::{
+    CLEAN_PLAN_FAILURE_RATE, PLAN_FAILURE_RATE, PlanTarget, add_common_loss_margin, select_clean_transfer,
+    select_transfer_with,
+};
 use super::relays::estimate_excess_loss;
 use super::state::{Leader, Step};
 use crate::dissemination::erasure::OBJECT_HEADER_BYTES;
 use crate::timing::Slot;
 use crate::voting::ballot::Subject;
-use crate::wire::{Grants, Plan, Progress, Section, ShortTime, Votes, encode};
+use crate::wire::{Grants, Plan, Progress, Section, ShortTime, VOTE_BYTES, Votes, encode};
 
 /// The time that the last plan of a term needs.
 const RELEASE_SLOTS: Slot = 8;
 /// The size of the proposal from whose transfer the leader estimates how many bytes fit in the lease.
 const SAMPLE_PROPOSAL_BYTES: usize = 2500;
+/// The share of the voters that may learn of a poll only from the fragments, and so may miss their windows. The second
+/// holds if nearly every voter is needed.
+const DELAY_RATE: f64 = 0.02;
+const SCARCE_DELAY_RATE: f64 = 0.002;
+
+/// Returns how many receivers may miss the leader's symbols of `plan` (rule D12).
+fn get_plan_target(context: &Context, plan: &Plan) -> PlanTarget {
+    let voter_count = plan.get_owner_window_voters().len();
+    // A wrong fragment spoils the next few.
+    if voter_count == 0 || !context.peers.suspects().is_empty() {
+        return PlanTarget { delay_rate: CLEAN_PLAN_FAILURE_RATE, fragment_count: 0 };
+    }
+    let slot_count = voter_count / (context.timing.count_lent_windows(VOTE_BYTES) + 1);
+    // Some owners are off or send a beacon.
+    let fragment_count = slot_count * context.get_online_followers().len() * 9 / 10 / context.timing.node_count();
+    PlanTarget { delay_rate: if context.are_voters_scarce() { SCARCE_DELAY_RATE } else { DELAY_RATE }, fragment_count }
+}
 
 impl Leader {
     /// Returns the next plan.
@@ -89,6 +109,10 @@ impl Leader {
         );
         if step.plan.find_inline_proposal().is_some() || step.plan.has_parity() {
             step.plan.transfer.leader_count += SPARE_SYMBOL_COUNT;
+            if self.reach.is_clean(context) && !is_crucial {
+                step.plan.transfer =
+                    select_clean_transfer(plan_bytes, get_plan_target(context, &step.plan), context.timing);
+            }
         }
         step.plan.transfer.leader_count += self.count_spare_symbols(context, &step.plan);
         if self.reach.has_common_loss(context) {

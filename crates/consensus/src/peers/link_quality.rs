@@ -12,6 +12,8 @@ pub const DEAD_LINK_QUALITY: f32 = 0.15;
 pub const OUTAGE_ODDS: f32 = 0.15;
 const INITIAL_LINK_QUALITY: f32 = 0.67;
 const LINK_QUALITY_GAIN: f32 = 0.07;
+/// With fewer samples, two of 150 links that lose 30% often look weak at the same time.
+const MIN_WEAK_SAMPLE_COUNT: u8 = 24;
 /// After this long without activity, a node has probably been off.
 const ABSENCE_SLOTS: Slot = 200;
 /// A node that runs with a lower probability is absent.
@@ -75,6 +77,12 @@ impl LinkQuality {
     /// Returns the moving average of its scheduled frames that this node received.
     pub fn quality(&self) -> f32 {
         self.reception_rate.value
+    }
+
+    /// Returns whether the link is weak, and has too many samples for that to be the chance of the first few.
+    pub fn is_surely_weak(&self) -> bool {
+        let has_samples = self.reception_rate.sample_count >= MIN_WEAK_SAMPLE_COUNT;
+        self.quality() < if has_samples { WEAK_LINK_QUALITY } else { DEAD_LINK_QUALITY + 0.05 }
     }
 
     /// Returns whether it has last said that its link from the leader fades.

@@ -1,7 +1,7 @@
 //! The radio wire format above the link layer.
 //!
 //! A frame is one transmission. An object is a plan, a proposal or a segment, and travels as erasure-coded symbols.
-//! Structures are [postcard](https://postcard.jamesmunns.com/wire-format) values, with the field encodings of `fields`.
+//! Structures are [postcard](https://postcard.jamesmunns.com/wire-format) values, with the field encodings of `fields` and `packed`.
 //! No decoder panics, and none allocates more than a small multiple of its input. Each refuses a height, a slot or
 //! a node index outside the ranges of `bounds`.
 
@@ -12,6 +12,7 @@ mod frame;
 mod inline;
 mod link_row;
 mod neighbor_list;
+mod packed;
 mod plan;
 mod proposal;
 mod report;

@@ -1,9 +1,11 @@
 //! The mechanisms that shorten a round on a clean channel (rules A5, D9 and E7).
 
 use slotledger_consensus::batch::{Envelope, MAC_BYTES, PAIR_KEY_DOMAIN};
-use slotledger_consensus::dissemination::erasure::compute_object_id;
+use slotledger_consensus::dissemination::erasure::{Encoder, compute_object_id, get_repair_index};
+use slotledger_consensus::statement::get_plan_message;
 use slotledger_consensus::wire::*;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet};
+use slotledger_link::GridTime;
 
 use crate::harness::{LEADER, PEERS, Script, TARGET, create_issue, create_key};
 
@@ -31,6 +33,49 @@ fn an_inline_proposal_needs_its_identifier_and_the_certificate_that_it_leaves_ou
     {
         script.run_plan(Plan { certificate: Some(certificate), ..Plan::default() });
         assert_eq!(poll_inline(&mut script, inline.clone(), id), is_voting);
+    }
+}
+
+#[test]
+fn an_aggregator_adds_its_own_vote_only_in_the_first_pass() {
+    let mut script = Script::new();
+    let lease = script.ensure_lease();
+    let object = encode(&Proposal { height: 2, lease: Lease { end: lease.end - 1, ..lease }, motion: Motion::Renew });
+    let reporters = NodeSet::new();
+    let reports =
+        Section::Reports { reporters, aggregate_count: 1, spacing_ms: 30, summary_count: 0, summary_bytes: 0 };
+    let inline = Section::Inline(InlineProposal::new(&object, 40, None));
+    for (sections, expected) in [(vec![inline, reports.clone()], vec![TARGET]), (vec![reports], vec![])] {
+        let id = compute_object_id(&object);
+        script.run_plan(Plan { proposal: Some(id), relays: vec![TARGET], sections, ..Plan::default() });
+        let list_signers = |frame: &Frame| match frame {
+            Frame::Aggregate(tag, votes) if *tag == id[0] => votes.signers,
+            _ => NodeSet::new(),
+        };
+        let signers = script.host.frames.iter().map(list_signers).fold(NodeSet::new(), |all, set| all.union(&set));
+        assert_eq!(Vec::from_iter(signers.iter()), expected);
+    }
+}
+
+#[test]
+fn fragments_in_the_owners_votes_complete_a_plan() {
+    let mut script = Script::new();
+    script.ensure_lease();
+    let (time, ledger) = (script.host.get_time(), script.get_ledger());
+    let (start, height) = (ShortTime::round_up(time), ledger.height());
+    let plan = Plan { leader: LEADER, node_count: 4, start, height, ..Plan::default() };
+    let signature = script.sign_message(LEADER, &get_plan_message(&ledger.chain_id(), &plan, start.expand_near(time)));
+    let object = Encoder::new(ObjectKind::Plan, &encode(&SignedPlan { plan: plan.clone(), signature }), 40).unwrap();
+    for index in 1..object.get_source_count() as u16 {
+        script.host.deliver_frame(&Frame::Symbol(object.encode_symbol(index)));
+    }
+    for is_complete in [false, true] {
+        let mut slots = script.host.get_time().slot() + 1..;
+        let start = GridTime::of_slot(slots.find(|&slot| script.host.node.link().get_owner(slot) == 2).unwrap());
+        let fragment = object.encode_fragment(get_repair_index(start), 24).unwrap();
+        script.host.deliver_frame_at(start, &Frame::ExtendedVote(Report::default(), signature, fragment));
+        script.host.wait_until(|host| host.get_time().slot() > start.slot());
+        assert_eq!(script.host.node.schedule().is_some_and(|schedule| schedule.plan == plan), is_complete);
     }
 }
 
