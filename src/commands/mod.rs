@@ -17,9 +17,11 @@ mod hostile_node;
 mod import;
 mod keygen;
 mod medium;
+mod messages;
 mod node;
 mod report;
 mod restore;
+mod resupply;
 #[cfg(feature = "simulation")]
 mod scenario;
 #[cfg(feature = "simulation")]
@@ -52,6 +54,8 @@ pub enum Command {
     Token(token::Arguments),
     Submit(Box<submit::Arguments>),
     Balance(balance::Arguments),
+    Resupply(resupply::Arguments),
+    Messages(messages::Arguments),
     Stocktake(stocktake::Arguments),
     Date(date::Arguments),
     Status(status::Arguments),
@@ -88,6 +92,8 @@ impl Command {
             Self::Submit(arguments) => submit::run(*arguments),
             Self::Date(arguments) => date::run(arguments),
             Self::Balance(arguments) => balance::run(arguments),
+            Self::Resupply(arguments) => resupply::run(&arguments),
+            Self::Messages(arguments) => messages::run(&arguments),
             Self::Stocktake(arguments) => stocktake::run(arguments),
             Self::Status(arguments) => status::run(arguments),
             #[cfg(feature = "simulation")]

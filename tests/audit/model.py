@@ -65,6 +65,8 @@ class ModelLedger:
         self.replaced_cards: set[int] = set()
         # The position of the flag of each depot and card. The workload reverses no flag.
         self.flags: dict[tuple[int, int], tuple[int, int]] = {}
+        # The position of each depot's hold on the workload's lot.
+        self.holds: dict[int, tuple[int, int]] = {}
         self.proposals = PendingProposals()
 
     def get_household(self, card: int) -> int:
@@ -93,6 +95,11 @@ class ModelLedger:
                 return Effect() if self.proposals.execute_fragment(depot, entry["fragment"]) else None
             case kind if kind in SYSTEM_KINDS:
                 return Effect()
+            case "request_stock" | "message":
+                return Effect()
+            case "hold_lot":
+                is_new = self.stock[depot, entry["item"]] > 0 and self.holds.setdefault(depot, position) == position
+                return Effect() if is_new else None
             case "flag":
                 is_first = self.flags.setdefault((depot, entry["household"]), position) == position
                 return Effect() if is_first else None
@@ -136,8 +143,10 @@ class ModelLedger:
             is_blocked = size == 0 or entry["household"] in self.replaced_cards
             if entry["kind"] != "late_issue" and (is_over_limit or is_blocked):
                 return None
-        is_expired = entry.get("item") == LOT_GOODS["item"] and self.get_expiry_date(entry) == EXPIRED_DATE
-        if is_expired or not self.has_stock_for(entry["depot"], effect):
+        is_unusable = entry.get("item") == LOT_GOODS["item"] and (
+            self.get_expiry_date(entry) == EXPIRED_DATE or entry["depot"] in self.holds
+        )
+        if is_unusable or not self.has_stock_for(entry["depot"], effect):
             return None
         if entry["kind"] == "transfer":
             self.waybills[position] = Waybill(entry["counterparty"], goods)
@@ -204,6 +213,8 @@ class ModelLedger:
         if is_waybill_used or not self.has_stock_for(entry["depot"], effect):
             return None
         self.waybills.pop(target, None)
+        if self.holds.get(target[0]) == target:
+            del self.holds[target[0]]
         del self.reversible_effects[target]
         if original.household is not None:
             del self.register.issues[original.household][target]

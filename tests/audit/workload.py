@@ -1,7 +1,7 @@
 """Generates counter traffic with every entry kind, in which depots compete for the same households' allowances."""
 
 import random
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 
 from .formats import Json
@@ -33,6 +33,9 @@ KIND_WEIGHTS = BASIC_WEIGHTS | {
     "split_household": 3,
     "merge_household": 3,
     "provisional_basket": 5,
+    "request_stock": 1,
+    "message": 1,
+    "hold_lot": 2,
 }
 ITEM_WEIGHTS = {"rice": 6, "diesel": 3, "paracetamol": 1}
 # Only this item is counted. Its late documents and reversals start with rule version 4.
@@ -45,6 +48,8 @@ EXPIRY_DATES = ("2098-01-31", "2099-07-31", EXPIRED_DATE)
 REVERSED_KINDS = ("issue", "basket", "late_issue", "receive", "transfer", "write_off")
 CHANGE_KINDS = ("register", "split_household", "merge_household")
 TARGET_COUNT = 20
+# A depot stays within the limits of open requests, with twins, and of pending messages.
+MAX_KIND_COUNTS = {"request_stock": 8, "message": 1}
 
 
 def is_reversal_counted(entry: Json) -> bool:
@@ -85,6 +90,8 @@ class Workload:
         # The depot that each of `PROVISIONAL_CARDS` was first given to persons at, if any.
         self.home_depots: dict[int, int] = {}
         self.counting_depots: set[int] = set()
+        self.kind_counts: Counter[tuple[int, str]] = Counter()
+        self.hold_sequences: dict[int, int] = {}
         self.cards = list(SHARED_CARDS)
         self.targets: dict[int, deque[int]] = defaultdict(lambda: deque(maxlen=TARGET_COUNT))
         self.counted_targets: dict[int, deque[int]] = defaultdict(lambda: deque(maxlen=TARGET_COUNT))
@@ -100,6 +107,10 @@ class Workload:
         if entry["kind"] in CHANGE_KINDS:
             self.targets[depot].append(sequence)
             self.home_depots.setdefault(int(entry.get("new_card") or entry["household"]), depot)
+        if entry["kind"] == "request_stock":
+            self.targets[depot].append(sequence)
+        if entry["kind"] == "hold_lot":
+            self.hold_sequences[depot] = sequence
         if entry["kind"] == "transfer":
             for party in (depot, entry["counterparty"]):
                 self.waybills[party].append((depot, sequence, entry))
@@ -113,7 +124,8 @@ class Workload:
             fields = self.create_fields(depot, kind) if is_available else None
             entries = [{"kind": kind} | fields if fields else self.create_recipient_issue()]
         # Equal content under another id is a second entry, not a retry.
-        return entries + entries[-1:] if self.generator.random() < TWIN_PROBABILITY else entries
+        has_twin = self.generator.random() < TWIN_PROBABILITY and kind != "message"
+        return entries + entries[-1:] if has_twin else entries
 
     def choose_card(self) -> int:
         if self.generator.random() < SHARED_CARD_PROBABILITY:
@@ -168,6 +180,8 @@ class Workload:
                 return {"household": card, "new_card": self.cards[-1]}
             case "register" | "split_household" | "merge_household" | "provisional_basket":
                 return self.create_registration_fields(depot, kind) if self.has_registration else None
+            case "request_stock" | "message" | "hold_lot":
+                return self.create_office_fields(depot, kind) if self.has_rule_version_4 else None
             case "flag":
                 return {"household": self.choose_card()}
             case "supply" | "late_document":
@@ -177,6 +191,17 @@ class Workload:
             return None
         reversal: Json = {"kind": "reverse", "target_sequence": generator.choice(targets)}
         return reversal | ({"is_counted": is_reversal_counted(reversal)} if kind == "reverse_counted" else {})
+
+    def create_office_fields(self, depot: int, kind: str) -> Json | None:
+        if kind == "hold_lot":
+            if depot in self.hold_sequences:
+                return {"kind": "reverse", "target_sequence": self.hold_sequences.pop(depot)}
+            return dict(LOT_GOODS)
+        self.kind_counts[depot, kind] += 1
+        if self.kind_counts[depot, kind] > MAX_KIND_COUNTS[kind]:
+            return None
+        content: Json = {"text": "=Route fermée <b>"} if kind == "message" else {"lines": self.choose_lines(200)}
+        return content | self.generator.choice([{}, {"counterparty": (depot + 1) % self.depot_count}])
 
     def create_registration_fields(self, depot: int, kind: str) -> Json:
         generator = self.generator

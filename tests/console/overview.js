@@ -1,8 +1,9 @@
 /** @file Replies of a valley with 150 depots, which is too large to run in a browser test. */
 
 import { patchReplies } from "./browser.js";
+import { addDays } from "./fixture.js";
 
-/** @import { Catalog, DepotStatus, Overview } from "../../crates/node/console/types.js" */
+/** @import { Catalog, DepotStatus, Overview, Supply } from "../../crates/node/console/types.js" */
 
 export const DEPOT_COUNT = 150;
 
@@ -27,38 +28,68 @@ function getDailyIssue(item) {
 }
 
 /**
+ * @param {string} item
+ * @param {number} dayCount The days of need that the stock meets, out of 30.
+ * @param {string} date
+ * @returns {Supply}
+ */
+function createSupply(item, dayCount, date) {
+  const [stock, need] = [getDailyIssue(item) * dayCount, getDailyIssue(item) * 30];
+  const isRation = ["rice", "beans", "oil", "kerosene"].includes(item);
+  return {
+    item,
+    stock,
+    usable_stock: stock,
+    in_transit: 0,
+    usable_in_transit: 0,
+    uncollected: isRation ? need / 4 : 0,
+    next_entitlements: isRation ? (2 * need) / 3 : 0,
+    other_use: isRation ? need / 12 : need,
+    stockout_days: 0,
+    shortage: Math.max(0, need - stock),
+    surplus: Math.max(0, stock - need),
+    runs_short_on: stock < need ? addDays(date, dayCount) : null,
+  };
+}
+
+/**
  * @param {string[]} itemCodes
+ * @param {string} date
  * @returns {Overview} The first item lasts `149 - depot` days at each depot.
  */
-function createOverview(itemCodes) {
+function createOverview(itemCodes, date) {
   const depots = DEPOTS.map((depot) => ({
     depot,
     membership: "member",
-    items: itemCodes.map((item, index) => {
-      const days = index === 0 ? DEPOT_COUNT - 1 - depot : 7 + ((depot * 37) % (18 * index));
-      return {
-        item,
-        stock: getDailyIssue(item) * days,
-        usable_stock: getDailyIssue(item) * days,
-        in_transit: 0,
-        usable_in_transit: 0,
-        days_of_cover_after_arrival: null,
-        days_of_cover: index > 2 && depot % index === 0 ? null : days,
-      };
-    }),
+    items: itemCodes.map((item, index) =>
+      createSupply(item, index === 0 ? DEPOT_COUNT - 1 - depot : 25 + ((depot * 37) % (18 * index)), date),
+    ),
   }));
   const totals = itemCodes.map((item, index) => {
-    const stock = depots.reduce((sum, { items }) => sum + Number(items[index]?.stock), 0);
+    /** @param {"stock" | "uncollected" | "next_entitlements" | "other_use"} field */
+    const sumField = (field) => depots.reduce((sum, { items }) => sum + Number(items[index]?.[field]), 0);
+    const inTransit = 6 * index * getDailyIssue(item);
     return {
-      item,
-      stock,
-      usable_stock: stock,
-      in_transit: 6 * index * getDailyIssue(item),
-      usable_in_transit: 6 * index * getDailyIssue(item),
-      days_of_cover_after_arrival: null,
-      days_of_cover: stock / getDailyIssue(item) / DEPOT_COUNT,
+      ...createSupply(item, 30, date),
+      stock: sumField("stock"),
+      usable_stock: sumField("stock"),
+      in_transit: inTransit,
+      usable_in_transit: inTransit,
+      uncollected: sumField("uncollected"),
+      next_entitlements: sumField("next_entitlements"),
+      other_use: sumField("other_use"),
+      surplus: sumField("stock") + inTransit - 30 * DEPOT_COUNT * getDailyIssue(item),
     };
   });
+  const transfers = DEPOTS.slice(0, 30).map((day) => ({
+    sender: day,
+    receiver: DEPOT_COUNT - 1 - day,
+    item: "rice",
+    quantity: getDailyIssue("rice") * (30 - day),
+    lot: null,
+    expires_on: null,
+    needed_on: addDays(date, day),
+  }));
   const lots = DEPOTS.slice(0, 40).map((depot) => ({
     depot,
     item: "amoxicillin",
@@ -81,8 +112,12 @@ function createOverview(itemCodes) {
     software_version: null,
   };
   return {
+    date,
+    observed_days: 30,
     totals,
     depots,
+    suggested_transfers: transfers,
+    suggested_transfer_count: transfers.length,
     expiring_lots: lots,
     expiring_lot_count: lots.length,
     old_waybills: [{ ...waybill, item: "rice", remaining_quantity: 2500, age_days: 19 }],
@@ -98,8 +133,11 @@ export async function mockLargeValley(page) {
     "**/v1/catalog*",
     () => /** @satisfies {Partial<Catalog>} */ ({ depots: DEPOTS.map((depot) => ({ name: createDepotName(depot) })) }),
   );
-  await patchReplies(page, "**/v1/overview*", (/** @type {Overview} */ { totals }) =>
-    createOverview(totals.map(({ item }) => item)),
+  await patchReplies(page, "**/v1/overview*", (/** @type {Overview} */ { totals, date }) =>
+    createOverview(
+      totals.map(({ item }) => item),
+      date,
+    ),
   );
   await page.reload();
 }

@@ -116,7 +116,7 @@ describeOnDevices("pages", 3, ({ depot, node, openAs }) => {
     await openPage(page, "Entries");
     await assertPageIsIntact(page.getByRole("table").getByText(HOSTILE_TEXT));
     await assertPageIsIntact(page.getByTitle(HOSTILE_TEXT));
-    for (const name of ["Transfers", "Tally", "Valley"]) {
+    for (const name of ["Transfers", "Tally", "Valley", "Messages"]) {
       await openPage(page, name);
       await assertPageIsIntact(page.getByText(/^As of/));
     }

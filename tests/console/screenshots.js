@@ -80,7 +80,7 @@ async function capturePages(sizeName, viewport, servedCard) {
   await captureImage(page, `${sizeName}-counter-rescan`, true);
   unblock();
 
-  for (const name of ["Stock", "Transfers", "Households", "Entries", "Tally", "Network"]) {
+  for (const name of ["Stock", "Transfers", "Households", "Entries", "Tally", "Messages", "Network"]) {
     await openPage(page, name);
     if (name === "Households") await scanCard(page, servedCard);
     if (name === "Network") await page.getByText("For technicians").click();

@@ -43,12 +43,12 @@ describeOnDevices("valley page", 3, ({ openAs }) => {
     const page = await openAs(test, "auditor", "Valley");
     await waitForText(
       page.getByRole("region", { name: "Summary" }),
-      /^2 Depots running out 0 Depots down 2 Lots .* 1 Waybills/,
+      /^3 Depots running short 0 Depots down 2 Lots .* 1 Waybills/,
     );
     await clickButton(page, "diesel");
     await waitForText(
       page.getByRole("region", { name: "By depot" }).locator("tbody"),
-      /^Depot 1 0 L Out of stock Depot 2 0 L 6 000 L ?then under a day Out of stock Depot 3 14 000 L No issues/,
+      /^Depot 1 0 L 0 L Out of stock Depot 2 0 L 6 000 L 600 000 L Estimated from 1 day with stock 594 000 L short, from .* Depot 3 14 000 L 0 L No known need/,
     );
     await waitForText(locateRow(page, "Expiring lots", "SOON"), /^amoxicillin SOON Depot 3 .* 500 dose$/);
     await waitForText(locateRow(page, "Expiring lots", "ROAD"), /Depot 2 in transit on waybill 3-\d+ .* 70 dose$/);
@@ -58,16 +58,22 @@ describeOnDevices("valley page", 3, ({ openAs }) => {
   it("leaves the days without stock out of a resupplied depot's rate of issue", async (test) => {
     const page = await openAs(test, "auditor", "Valley");
     await clickButton(page, "kerosene");
-    await waitForText(locateRow(page, "By depot", "Depot 3"), /100 000 L 10 days/);
+    await waitForText(
+      locateRow(page, "By depot", "Depot 3"),
+      /100 000 L 300 000 L Estimated from 2 days with stock 200 000 L short/,
+    );
   });
 
   it("summarizes 150 depots and lists the most urgent first", async (test) => {
     const page = await openAs(test, "auditor", "Valley");
     await mockLargeValley(page);
-    const name = "Under 7 days: 7 depots; 7 to 29 days: 23 depots; 30 days or more: 120 depots";
+    const name = "Short within 7 days: 7 depots; Short later: 23 depots; Enough: 120 depots";
     await locateRow(page, "Valley stock", "rice").getByRole("img", { name }).waitFor();
     const panel = page.getByRole("region", { name: "By depot" });
-    await waitForText(panel, /Quarry 19 0 kg Out of stock Old Bridge 19 400 kg 1 day /);
+    await waitForText(
+      panel,
+      /Quarry 19 0 kg 12 000 kg .* short, from today Old Bridge 19 400 kg .* 11 600 kg short, from \d/,
+    );
     assert.equal(await panel.locator("tbody tr").count(), 8);
     await clickButton(panel, `Show ${DEPOT_COUNT - 8} more`);
     assert.equal(await panel.locator("tbody tr").count(), DEPOT_COUNT);

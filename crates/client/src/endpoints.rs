@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotledger_http_api::{
-    AtHeight, Balances, CommitteeChanges, DateReply, DateStatement, Entries, EntryReply, Households, Lots, NewNote,
-    NodeStatus, Note, Notes, PendingProposals, Prediction, Predictions, ProposalPrediction, ProvisionalChanges,
-    Session, Signers, Stocktake, Transfers, Waybills,
+    AtHeight, Balances, CommitteeChanges, DateReply, DateStatement, Entries, EntryReply, Households, Lots, Messages,
+    NewNote, NodeStatus, Note, Notes, Overview, PendingProposals, Prediction, Predictions, ProposalPrediction,
+    ProvisionalChanges, Session, Signers, StockRequests, Stocktake, Transfers, Waybills,
 };
 use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView, Proposal};
 
@@ -58,6 +58,21 @@ impl Client {
     /// Returns the stock at the depot with the index or name `depot`.
     pub fn get_named_balances(&self, depot: &str) -> Result<AtHeight<Balances>, ClientError> {
         self.read("/v1/balances", &[("depot", depot.to_owned())])
+    }
+
+    /// Returns the supply of all depots for the next `horizon_days`.
+    pub fn get_overview(&self, horizon_days: u16) -> Result<AtHeight<Overview>, ClientError> {
+        self.read("/v1/overview", &[("horizon_days", horizon_days.to_string())])
+    }
+
+    /// Returns the requests for stock that the depot with the index or name `depot` has made or may fill, or all.
+    pub fn get_stock_requests(&self, depot: Option<&str>) -> Result<AtHeight<StockRequests>, ClientError> {
+        self.read("/v1/requests", &create_depot_query(depot))
+    }
+
+    /// Returns the messages from or for the depot with the index or name `depot`, or all.
+    pub fn get_messages(&self, depot: Option<&str>) -> Result<AtHeight<Messages>, ClientError> {
+        self.read("/v1/messages", &create_depot_query(depot))
     }
 
     /// Returns the sheet for a count at the node's depot that starts now.
@@ -173,6 +188,6 @@ impl Client {
     }
 }
 
-fn create_depot_query(depot: Option<u16>) -> Vec<(&'static str, String)> {
+fn create_depot_query(depot: Option<impl ToString>) -> Vec<(&'static str, String)> {
     Vec::from_iter(depot.map(|depot| ("depot", depot.to_string())))
 }

@@ -24,7 +24,7 @@ pub use ledger::{
     ProvisionalChanges, RecalledLots, Signer, Signers, StockRequests, Transfers, Waybills,
 };
 pub use notes::{NewNote, Note, Notes};
-pub use overview::{DepotCover, ExpiringLot, ItemCover, ItemTotal, OldWaybill, Overview};
+pub use overview::{DepotSupply, ExpiringLot, ItemSupply, ItemTotal, OldWaybill, Overview, SuggestedTransfer};
 pub use predictions::{MAX_SERIES_BYTES, MAX_SERIES_LENGTH, Prediction, Predictions};
 pub use problem::ProblemDocument;
 pub use repetitions::{DateJump, DistinctFrom, Downtime, RepetitionCheck};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Date, LotView, TransferView};
+use slotledger_ledger::{Date, LotCode, LotView, TransferView};
 use utoipa::ToSchema;
 
 use crate::{DepotHealth, Membership};
@@ -14,10 +14,16 @@ pub struct Overview {
     pub date: Date,
     /// The number of dates, at most 30 and ending with `date`, over which `daily_issue` is averaged.
     pub observed_days: u16,
+    /// The number of days after `date` whose needs are planned.
+    pub horizon_days: u16,
     /// The sums over all depots, by item.
     pub totals: Vec<ItemTotal>,
     /// Each depot's stock.
-    pub depots: Vec<DepotCover>,
+    pub depots: Vec<DepotSupply>,
+    /// The first 500 transfers that would meet the shortages, by `needed_on`.
+    pub suggested_transfers: Vec<SuggestedTransfer>,
+    /// The number of all such transfers.
+    pub suggested_transfer_count: usize,
     /// The first 500 lots, in stock or in transit, that have expired or expire soon, by expiry date.
     pub expiring_lots: Vec<ExpiringLot>,
     /// The number of all such lots.
@@ -30,41 +36,74 @@ pub struct Overview {
     pub depots_down: Vec<DepotHealth>,
 }
 
-/// How long the stock of one item lasts. Quantities are in base units.
+/// What a depot has and needs of one item. Quantities are in base units.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-pub struct ItemCover {
+pub struct ItemSupply {
     /// The item's code.
     pub item: String,
     /// The whole stock.
     pub stock: u64,
-    /// The stock without expired and recalled lots.
+    /// The stock without expired, recalled and held lots.
     pub usable_stock: u64,
     /// The quantity on open waybills to the depot, which `stock` excludes.
     pub in_transit: u64,
-    /// `in_transit` without expired and recalled lots.
+    /// `in_transit` without expired, recalled and held lots.
     pub usable_in_transit: u64,
-    /// The mean quantity issued on a day, net of reversals. The days on which the depot had no usable stock are left out.
+    /// The mean quantity issued on a day, net of reversals. The days on which the depot could not have issued that much,
+    /// and issued nothing, are left out.
     pub daily_issue: f64,
-    /// `usable_stock` divided by `daily_issue`. It is 0 if the item was held and no usable stock is left, and otherwise null
-    /// if nothing was issued.
-    pub days_of_cover: Option<f64>,
-    /// `days_of_cover` once `usable_in_transit` has arrived.
-    pub days_of_cover_after_arrival: Option<f64>,
+    /// What the depot's households may still collect in this period.
+    pub uncollected: u64,
+    /// Their allowances in the periods that start within the horizon.
+    pub next_entitlements: u64,
+    /// The issues within the horizon that are no household's ration, at their recent rate.
+    pub other_use: u64,
+    /// The number of observed days that the rate of `other_use` leaves out. The more there are, the less certain it is.
+    pub stockout_days: u16,
+    /// The part of those three needs that the usable stock and transit cannot meet before they expire.
+    pub shortage: u64,
+    /// The usable stock that those needs leave over.
+    pub surplus: u64,
+    /// The date of the first need that is not met, or today if an item without entitlements has run out; otherwise null.
+    pub runs_short_on: Option<Date>,
 }
 
-/// One item at all depots.
+/// One item, as if all depots pooled their stock.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ItemTotal {
-    /// The stock at depots.
+    /// The valley's supply. Its `shortage` must come from outside.
     #[serde(flatten)]
-    pub cover: ItemCover,
+    pub supply: ItemSupply,
     /// The item's name.
     pub item_name: String,
+    /// The part of the entitlements whose households have neither a home depot nor a recent collection.
+    pub unassigned_need: u64,
+}
+
+/// A part of one depot's surplus that would meet another's shortage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SuggestedTransfer {
+    /// The depot with the surplus.
+    #[schema(value_type = u16)]
+    pub sender: NodeIndex,
+    /// The depot with the shortage.
+    #[schema(value_type = u16)]
+    pub receiver: NodeIndex,
+    /// The item's code.
+    pub item: String,
+    /// The quantity in base units.
+    pub quantity: u64,
+    /// The lot, if the item is tracked by lot.
+    pub lot: Option<LotCode>,
+    /// That lot's expiry date.
+    pub expires_on: Option<Date>,
+    /// The first date on which the receiver needs the goods.
+    pub needed_on: Date,
 }
 
 /// All items at one depot.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct DepotCover {
+pub struct DepotSupply {
     /// The depot.
     #[schema(value_type = u16)]
     pub depot: NodeIndex,
@@ -73,7 +112,7 @@ pub struct DepotCover {
     /// Whether the depot is in the committee.
     pub membership: Membership,
     /// One for each item, in the catalog's order.
-    pub items: Vec<ItemCover>,
+    pub items: Vec<ItemSupply>,
 }
 
 /// A lot that has expired or expires soon.

@@ -15,6 +15,7 @@ import { convertToBaseUnits, findUnit, formatInputNumber, getUnitSizes, parseNum
  * @property {HTMLSelectElement} unitSelect
  * @property {() => Amount} getAmount
  * @property {(amount: Amount) => void} setAmount
+ * @property {(quantity: number) => void} setQuantity In base units.
  * @property {() => number} getQuantity Base units; 0 if the text is empty.
  */
 
@@ -45,6 +46,15 @@ export function createAmountInput(catalog, item, label, { isRequired = true, isZ
     input.value = formatInputNumber(number);
     unitSelect.value = unit;
     input.dispatchEvent(new Event("input", { bubbles: true }));
+  }
+
+  /** @param {number} quantity */
+  function setQuantity(quantity) {
+    const units = [...getUnitSizes(item)];
+    const [unit] = units.find(([name, size]) => !Object.hasOwn(item.packs, name) && quantity % size === 0) ?? [
+      item.unit,
+    ];
+    setAmount({ number: String(quantity / (getUnitSizes(item).get(unit) ?? 1)), unit });
   }
 
   /**
@@ -94,5 +104,5 @@ export function createAmountInput(catalog, item, label, { isRequired = true, isZ
 
   const children = [createField(label, input), unitSelect, preview];
   const element = createElement("div", { className: "amount", oninput: updatePreview }, ...children);
-  return { element, input, unitSelect, getAmount, setAmount, getQuantity };
+  return { element, input, unitSelect, getAmount, setAmount, setQuantity, getQuantity };
 }

@@ -9,6 +9,8 @@
 const REQUEST_TIMEOUT_MS = 12_000;
 const SEARCH_LIMIT = 200;
 export const INVALID_REQUEST_STATUSES = [400, 413, 415, 422];
+export const POSTPONED_MESSAGE_TEXT =
+  "The radio is busy with this depot's earlier entries. Send the message again soon.";
 /** @type {Record<number, string>} These replace the node's messages, which are written for technicians. */
 const STATUS_MESSAGES = {
   401: "Your access token is no longer valid. Sign out and sign in again.",
@@ -261,4 +263,13 @@ export class Api {
     if (height > this.getKnownHeight()) localStorage.setItem(this.#heightKey, String(height));
     return reply;
   }
+}
+
+/**
+ * @param {{kind: string}} request
+ * @param {unknown} error
+ * @returns {boolean} Whether the node has no room for a message now. It must not wait in the queue, ahead of the scans.
+ */
+export function isPostponedMessage({ kind }, error) {
+  return kind === "message" && hasStatus(error, 429);
 }

@@ -2,6 +2,7 @@
 
 import { createBadge, createElement, createNote } from "./dom.js";
 import { describeLine } from "./entry-text.js";
+import { isHeld } from "./entry.js";
 import { formatCount, formatDate, formatDuration, formatIdentifier, formatQuantity, getDepotName } from "./format.js";
 
 /** @import { Column } from "./dom.js" */
@@ -21,7 +22,7 @@ const CONDITION_LABELS = {
  * @returns {HTMLElement | null} A badge if `lot` may not be issued.
  */
 export function renderLotWarning(lot) {
-  if (!lot.is_recalled && !lot.is_expired) return null;
+  if (!lot.is_recalled && !lot.is_expired) return isHeld(lot) ? createBadge("stop", "On hold") : null;
   return createBadge("stop", lot.is_recalled ? "Recalled" : "Expired");
 }
 

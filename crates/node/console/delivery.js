@@ -1,6 +1,14 @@
 /** @file Sends the queue's entries, and retries each with its id until the node gives a final answer. */
 
-import { ApiError, INVALID_REQUEST_STATUSES, getHouseholdPath, hasStatus, isQuestion } from "./api.js";
+import {
+  ApiError,
+  INVALID_REQUEST_STATUSES,
+  getHouseholdPath,
+  hasStatus,
+  POSTPONED_MESSAGE_TEXT,
+  isPostponedMessage,
+  isQuestion,
+} from "./api.js";
 import { describeResult } from "./entry-text.js";
 import {
   awaitsIssue,
@@ -134,6 +142,8 @@ export class Delivery extends EventTarget {
           // The node holds an entry that depends on a doubtful date, but accepts those that do not.
           heldError = new Error(error.detail);
           holdEntry();
+        } else if (isPostponedMessage(entry.request, error)) {
+          await this.#recordRefusal(entry, POSTPONED_MESSAGE_TEXT);
         } else if (hasStatus(error, ...FINAL_REFUSAL_STATUSES)) {
           await this.#recordRefusal(entry, describeError(error));
         } else {

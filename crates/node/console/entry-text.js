@@ -30,7 +30,8 @@ export function describeGoods(catalog, { entry, movements }) {
   const movedLines = (movements ?? [])
     .filter(({ kind }) => (isLeaving ? kind === "transfer_out" : !DIFFERENCE_KINDS.includes(kind)))
     .map((movement) => describeLine(catalog, { ...movement, quantity: Math.abs(movement.quantity) }));
-  if (entry.kind === "correct_expiry") return [`${getItemName(catalog, entry.item ?? "")} (lot ${entry.lot})`];
+  if (entry.kind === "correct_expiry" || entry.kind === "hold_lot")
+    return [`${getItemName(catalog, entry.item ?? "")} (lot ${entry.lot})`];
   return movedLines.length > 0 ? movedLines : getLines(entry).map((line) => describeLine(catalog, line));
 }
 
@@ -60,6 +61,7 @@ export function describeDetails(catalog, { entry, movements }) {
     /^\d/.test(entry.occurred_on ?? "") && `Moved on ${formatDate(entry.occurred_on ?? "")}`,
     entry.counted_on && `Counted on ${formatDate(entry.counted_on)}`,
     entry.expires_on && `Expires on ${formatDate(entry.expires_on)}`,
+    entry.text && `“\u2068${entry.text}\u2069”`,
     entry.supplier && `From ${entry.supplier}`,
     entry.reference && `Reference ${entry.reference}`,
     entry.waybill !== undefined && entry.counterparty !== undefined && `Waybill ${entry.counterparty}-${entry.waybill}`,
@@ -98,6 +100,12 @@ export function describeSubject(catalog, request) {
       return `${request.size} of card ${household} split off to ${request.new_card}`;
     case "merge_household":
       return `${request.size ?? "All"} of card ${household} moved to ${request.new_card}`;
+    case "request_stock":
+      return depotName ? `Request for stock from ${depotName}` : "Request for stock from any depot";
+    case "message":
+      return depotName ? `Message to ${depotName}` : "Message to all depots";
+    case "hold_lot":
+      return "Hold on a lot";
     case "admin":
       return "Officers' operation";
     default:

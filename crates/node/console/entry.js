@@ -103,3 +103,11 @@ export function getSubmissionState({ status, outcome, reversed_by: reversal, is_
   if (outcome !== "applied") return "rejected";
   return reversal ? "reversed" : "applied";
 }
+
+/**
+ * @param {{hold_sequence?: number | null}} lot
+ * @returns {boolean} Whether its depot has put `lot` on hold.
+ */
+export function isHeld(lot) {
+  return typeof lot.hold_sequence === "number";
+}

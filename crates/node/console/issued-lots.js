@@ -2,7 +2,7 @@
 
 /** @import { Context, Lot, QueueEntry } from "./types.js" */
 
-/** @typedef {Pick<Lot, "item" | "lot" | "is_recalled" | "is_expired">} LotState */
+/** @typedef {Pick<Lot, "item" | "lot" | "is_recalled" | "is_expired" | "hold_sequence">} LotState */
 
 /**
  * The node lists only the lots in stock, and an issue or a write-off may have emptied one.

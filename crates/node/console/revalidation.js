@@ -3,7 +3,7 @@
 import { hasStatus, isQuestion } from "./api.js";
 import { CardChecks } from "./card-checks.js";
 import { convertToChanges } from "./delivery.js";
-import { hasWaybill, isIssue } from "./entry.js";
+import { hasWaybill, isHeld, isIssue } from "./entry.js";
 import { fetchIssuedLots } from "./issued-lots.js";
 import { startPolling } from "./polling.js";
 import { isFinal } from "./queue.js";
@@ -94,12 +94,12 @@ export class Revalidation extends EventTarget {
 
   /**
    * @param {QueueEntry} entry
-   * @returns {Omit<LotState, "item"> | undefined} One of the entry's lots that is now recalled or expired.
+   * @returns {Omit<LotState, "item"> | undefined} One of the entry's lots that is now recalled, expired or on hold.
    */
   findUnusableLot({ id, submission }) {
     const unusableLot = this.#ledger.lots.find(
       (lot) =>
-        (lot.is_recalled || lot.is_expired) &&
+        (lot.is_recalled || lot.is_expired || isHeld(lot)) &&
         submission?.movements?.some((movement) => movement.item === lot.item && movement.lot === lot.lot),
     );
     const lot = this.#lookups.get(id)?.expiredLot;

@@ -4,9 +4,11 @@ import { Delivery } from "./delivery.js";
 import { openDateDialog } from "./dialogs/date.js";
 import { createAlert, createButton, createElement, createNote, updateText } from "./dom.js";
 import { formatDate, getDepotName } from "./format.js";
+import { startNotices } from "./notices.js";
 import { createCounterPage } from "./pages/counter.js";
 import { createEntriesPage } from "./pages/entries.js";
 import { createHouseholdsPage } from "./pages/households.js";
+import { createMessagesPage } from "./pages/messages.js";
 import { createNetworkPage } from "./pages/network.js";
 import { createStockPage } from "./pages/stock.js";
 import { createStocktakePage } from "./pages/stocktake.js";
@@ -39,6 +41,7 @@ const PAGES = [
   { title: "Entries", role: "auditor", create: createEntriesPage },
   { title: "Tally", role: "clerk", create: createTallyPage },
   { title: "Valley", role: "auditor", create: createValleyPage },
+  { title: "Messages", role: "auditor", create: createMessagesPage },
   { title: "Network", role: "auditor", create: createNetworkPage },
 ];
 
@@ -132,6 +135,10 @@ export async function startShell(api, signOut, scanAlert) {
   addEventListener("hashchange", displayPage);
   addEventListener("hashchange", () => (scanAlert.textContent = ""));
   scanAlert.onclick = () => (scanAlert.textContent = "");
+  startNotices(
+    api,
+    routes.map(({ link }) => link),
+  );
   displayPage();
   if (hasRole("clerk")) delivery.startTasks();
 }

@@ -58,6 +58,7 @@
  * @property {string} [issued_on]
  * @property {string} [reference]
  * @property {string} [supplier]
+ * @property {string} [text]
  * @property {{item: string, lot: string, expires_on: string, quantity: number}[]} [expected_lots]
  * @property {string} [counted_on]
  * @property {boolean} [has_unbooked_documents]
@@ -114,6 +115,7 @@
  * @property {string} expires_on
  * @property {boolean} is_expired
  * @property {boolean} is_recalled
+ * @property {number | null} [hold_sequence]
  */
 
 /**
@@ -161,20 +163,59 @@
  */
 
 /**
- * @typedef {object} Cover
+ * @typedef {object} Supply
  * @property {string} item
  * @property {number} stock
  * @property {number} usable_stock
  * @property {number} in_transit
  * @property {number} usable_in_transit
- * @property {number | null} days_of_cover
- * @property {number | null} days_of_cover_after_arrival
+ * @property {number} uncollected
+ * @property {number} next_entitlements
+ * @property {number} other_use
+ * @property {number} stockout_days
+ * @property {number} shortage
+ * @property {number} surplus
+ * @property {string | null} runs_short_on
+ */
+
+/**
+ * @typedef {object} SuggestedTransfer
+ * @property {number} sender
+ * @property {number} receiver
+ * @property {string} item
+ * @property {number} quantity
+ * @property {string | null} lot
+ * @property {string | null} expires_on
+ * @property {string} needed_on
+ */
+
+/**
+ * @typedef {object} StockRequest
+ * @property {number} depot
+ * @property {number} sequence
+ * @property {string} date
+ * @property {number | null} counterparty
+ * @property {boolean} is_open
+ * @property {{item: string, quantity: number, remaining_quantity: number, fills: {sender: number, waybill: number, quantity: number}[]}[]} lines
+ */
+
+/**
+ * @typedef {object} Message
+ * @property {number} depot
+ * @property {string} date
+ * @property {number | null} counterparty
+ * @property {string} text
+ * @property {string | null} submitted_by
  */
 
 /**
  * @typedef {object} Overview
- * @property {Cover[]} totals
- * @property {{depot: number, membership: string, items: Cover[]}[]} depots
+ * @property {string} date
+ * @property {number} observed_days
+ * @property {(Supply & {unassigned_need?: number})[]} totals
+ * @property {{depot: number, membership: string, items: Supply[]}[]} depots
+ * @property {SuggestedTransfer[]} suggested_transfers
+ * @property {number} suggested_transfer_count
  * @property {(Lot & {sender: number | null, waybill: number | null})[]} expiring_lots
  * @property {number} expiring_lot_count
  * @property {(Omit<Waybill, "lines" | "is_open"> & {item: string, remaining_quantity: number, age_days: number})[]} old_waybills

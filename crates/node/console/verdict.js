@@ -86,7 +86,9 @@ function getIssuedVerdict({ catalog, queue, revalidation }, entry) {
   const lot = revalidation.findUnusableLot(entry);
   const cause =
     BLOCKED_CARD_TEXTS[cardStatus ?? ""] ||
-    (lot && `Lot ${lot.lot} is now ${lot.is_recalled ? "recalled" : "expired"}`) ||
+    (lot?.is_recalled && `Lot ${lot.lot} is now recalled`) ||
+    (lot?.is_expired && `Lot ${lot.lot} is now expired`) ||
+    (lot && `Lot ${lot.lot} is now on hold`) ||
     (revalidation.getValidity(entry) === "flagged" && "Flagged as a wrong card");
   if (cause) {
     const advice = `If its goods have not left, a supervisor can reverse ${entryText.toLowerCase()}.`;

@@ -22,6 +22,7 @@ mod http;
 mod metrics;
 mod persister;
 mod restore;
+mod resupply;
 mod runtime;
 mod shared;
 mod status;

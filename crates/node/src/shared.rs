@@ -45,6 +45,8 @@ pub(crate) struct Shared {
     pub notes_permits: Semaphore,
     /// Held by the running prediction of a series, which needs several MiB.
     pub series_permit: Arc<Semaphore>,
+    /// Held while an overview is planned, which reads every household.
+    pub planning_permit: Arc<Semaphore>,
     pub driver: Driver,
     pub write_queue: Arc<WriteQueue>,
     pub metrics: Metrics,

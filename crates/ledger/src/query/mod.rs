@@ -3,6 +3,7 @@
 mod date_reports;
 mod dates;
 mod depots;
+mod entitlements;
 mod households;
 mod messages;
 mod proposals;
@@ -17,6 +18,7 @@ use slotledger_crypto::NodeIndex;
 pub use self::{
     date_reports::DateStatus,
     depots::{DepotStatus, DepotView, FlagView},
+    entitlements::{Entitlement, Entitlements},
     households::{AllowanceView, CardStatus, HouseholdView},
     messages::MessageView,
     proposals::{DecidedProposal, PendingProposal},
@@ -215,6 +217,11 @@ impl Ledger {
     pub fn iter_lots(&self, depot: Option<NodeIndex>) -> impl Iterator<Item = LotView> {
         let ids = (depot.unwrap_or(0), 0)..=(depot.unwrap_or(NodeIndex::MAX), ItemIndex::MAX);
         self.state.scan::<Stock>(ids).flat_map(|((depot, item), stock)| self.describe_lots(depot, item, stock.parcels))
+    }
+
+    /// Returns `depot`'s lots of `item`, by expiry date.
+    pub fn get_item_lots(&self, depot: NodeIndex, item: ItemIndex) -> Vec<LotView> {
+        self.describe_lots(depot, item, self.state.get::<Stock>((depot, item)).unwrap_or_default().parcels)
     }
 
     /// Iterates over the stock of all depots without the recalled and held lots, by depot and item.

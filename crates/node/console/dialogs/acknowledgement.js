@@ -1,6 +1,7 @@
 /** @file A checkbox that a form requires only while its input is unusual. */
 
 import { createElement, updateText } from "../dom.js";
+import { isHeld } from "../entry.js";
 import { formatDate } from "../format.js";
 
 /** @import { Lot } from "../types.js" */
@@ -27,10 +28,11 @@ export function createAcknowledgement(label) {
 }
 
 /**
- * @param {Pick<Lot, "lot" | "expires_on" | "is_expired" | "is_recalled">} [row]
+ * @param {Pick<Lot, "lot" | "expires_on" | "is_expired" | "is_recalled" | "hold_sequence">} [row]
  * @returns {string} Why `row` cannot be issued, or the empty string.
  */
 export function describeUnusableLot(row) {
   if (row?.is_recalled) return `Lot ${row.lot} is recalled.`;
+  if (row && isHeld(row)) return `Lot ${row.lot} is on hold at this depot.`;
   return row?.is_expired ? `Lot ${row.lot} expired on ${formatDate(row.expires_on)}.` : "";
 }

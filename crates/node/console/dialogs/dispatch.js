@@ -1,19 +1,18 @@
 /** @file The dialog that sends a truck's load. */
 
 import { createAmountInput } from "../amount-input.js";
-import { createButton, createElement, createField, createSelect } from "../dom.js";
-import { formatDate, formatQuantity, getDepotName, getItem, getItemName } from "../format.js";
-import { createChoiceSelect } from "../forms.js";
+import { createField, createSelect } from "../dom.js";
+import { isHeld } from "../entry.js";
+import { formatDate, formatQuantity, getItem, getItemName } from "../format.js";
 import { createScannableInput } from "../scanner.js";
 import { createAcknowledgement, describeUnusableLot } from "./acknowledgement.js";
 import { openEntryDialog } from "./entry-dialog.js";
 import { createGoodsFields } from "./goods.js";
+import { createCounterpartySelect, createLineList } from "./line-list.js";
 import { createTimeInput } from "./time-input.js";
 
 /** @import { Catalog, Context, Lot } from "../types.js" */
-/** @import { Goods } from "./goods.js" */
-
-/** @typedef {{element: HTMLElement, input: HTMLInputElement, getLine: () => Goods}} LoadLine */
+/** @import { LineInput, ProposedGoods } from "./line-list.js" */
 
 /**
  * @param {Catalog} catalog
@@ -21,17 +20,17 @@ import { createTimeInput } from "./time-input.js";
  * @returns {string}
  */
 function describeLotOption(catalog, row) {
-  const state = row.is_recalled ? "RECALLED " : row.is_expired ? "EXPIRED " : "";
+  const state = row.is_recalled ? "RECALLED " : row.is_expired ? "EXPIRED " : isHeld(row) ? "ON HOLD " : "";
   return `${state}${row.lot}: ${formatQuantity(catalog, row.item, row.quantity)}, ${formatDate(row.expires_on)}`;
 }
 
 /**
  * @param {Catalog} catalog
  * @param {Lot[]} lots This depot's lots.
- * @param {{item: string, lot?: string, expires_on?: string}} goods
- * @returns {LoadLine} Its quantity is required until the user removes its element.
+ * @param {ProposedGoods} goods
+ * @returns {LineInput}
  */
-function createLoadLine(catalog, lots, { item, lot, expires_on: expiresOn }) {
+function createLoadLine(catalog, lots, { item, lot, expires_on: expiresOn, proposedQuantity }) {
   const itemName = getItemName(catalog, item);
   const amount = createAmountInput(catalog, getItem(catalog, item), itemName);
   const rows = lots.filter((row) => row.item === item);
@@ -45,17 +44,13 @@ function createLoadLine(catalog, lots, { item, lot, expires_on: expiresOn }) {
   const updateWarning = () => acknowledgement.update(describeUnusableLot(getRow()));
   lotSelect.onchange = updateWarning;
   updateWarning();
-  /** @type {HTMLElement} */
-  const element = createElement(
-    "div",
-    { className: "line" },
-    amount.element,
-    rows.length > 0 && createField(`Lot of ${itemName}`, lotSelect),
-    acknowledgement.element,
-    createButton(`Remove ${itemName}`, () => element.remove(), "link"),
-  );
+  if (proposedQuantity) amount.setQuantity(proposedQuantity);
   return {
-    element,
+    children: [
+      amount.element,
+      rows.length > 0 && createField(`Lot of ${itemName}`, lotSelect),
+      acknowledgement.element,
+    ],
     input: amount.input,
     getLine: () => ({ item, quantity: amount.getQuantity(), row: getRow() }),
   };
@@ -64,59 +59,29 @@ function createLoadLine(catalog, lots, { item, lot, expires_on: expiresOn }) {
 /**
  * @param {Context} context
  * @param {Lot[]} lots This depot's lots.
- * @param {{item: string, lot?: string, expires_on?: string}} [firstGoods]
+ * @param {ProposedGoods[]} [firstGoods]
+ * @param {number} [counterparty]
  */
-export function openTransferDialog(context, lots, firstGoods) {
-  const { api, catalog, statusFeed } = context;
-  const depots = statusFeed.lastStatus.depots.filter(
-    (row) => row.membership === "member" && row.depot !== api.session.depot,
-  );
-  const depotSelect = createChoiceSelect(depots.map(({ depot }) => [String(depot), getDepotName(catalog, depot)]));
+export function openTransferDialog(context, lots, firstGoods = [], counterparty) {
+  const { catalog } = context;
+  const depotSelect = createCounterpartySelect(context, [], counterparty);
   const reference = Object.assign(createScannableInput(), {
     required: false,
     placeholder: "Optional: truck or paper number",
   });
-  const loadLines = firstGoods ? [createLoadLine(catalog, lots, firstGoods)] : [];
-  const itemSelect = createChoiceSelect(catalog.items.map(({ code }) => [code, getItemName(catalog, code)]));
-  itemSelect.required = false;
+  const lines = createLineList(catalog, firstGoods, (goods) => createLoadLine(catalog, lots, goods));
   const time = createTimeInput(context, "When does the truck leave?");
-
-  function addLine() {
-    if (!itemSelect.value) return itemSelect.focus();
-    const line = createLoadLine(catalog, lots, { item: itemSelect.value });
-    loadLines.push(line);
-    addition.before(line.element);
-    itemSelect.value = "";
-    line.input.focus();
-  }
-
-  const addition = createElement(
-    "div",
-    { className: "amount" },
-    createField("Item to add", itemSelect),
-    createButton("Add", addLine),
-  );
   const children = [
     createField("To depot", depotSelect),
     createField("Reference", reference),
-    ...loadLines.map(({ element }) => element),
-    addition,
+    ...lines.elements,
     time.element,
   ];
-  openEntryDialog(context, "Send goods", children, () => {
-    if (itemSelect.value) {
-      const itemName = getItemName(catalog, itemSelect.value);
-      addLine();
-      throw new Error(`Enter the quantity of ${itemName}, or remove its line.`);
-    }
-    const lines = loadLines.filter(({ element }) => element.isConnected).map(({ getLine }) => getLine());
-    if (lines.length === 0) throw new Error("Add an item and enter its quantity.");
-    return {
-      kind: "transfer",
-      counterparty: Number(depotSelect.value),
-      reference: reference.value.trim() || undefined,
-      ...createGoodsFields(lines),
-      occurred_on: time.getValue(),
-    };
-  });
+  openEntryDialog(context, "Send goods", children, () => ({
+    kind: "transfer",
+    counterparty: Number(depotSelect.value),
+    reference: reference.value.trim() || undefined,
+    ...createGoodsFields(lines.getLines()),
+    occurred_on: time.getValue(),
+  }));
 }

@@ -1,6 +1,6 @@
 /** @file The checks between a dialog's Submit and the queue. A failed check leaves the dialog open with its input. */
 
-import { INVALID_REQUEST_STATUSES, hasStatus, isQuestion } from "../api.js";
+import { INVALID_REQUEST_STATUSES, POSTPONED_MESSAGE_TEXT, hasStatus, isPostponedMessage, isQuestion } from "../api.js";
 import { createElement } from "../dom.js";
 import { describeExcess } from "../entry-text.js";
 import { awaitsIssue, isIssue } from "../entry.js";
@@ -56,6 +56,7 @@ export async function checkRequest(context, request, check = createCheck(context
     } catch (error) {
       if (!isQuestion(error)) {
         if (hasStatus(error, ...INVALID_REQUEST_STATUSES)) throw error;
+        if (isPostponedMessage(request, error)) throw new Error(POSTPONED_MESSAGE_TEXT, { cause: error });
       } else if (!awaitsIssue(request, error.repeatedEntry)) {
         const fields = isOpen() && (await askQuestion(error.question));
         if (!fields) return null;

@@ -1,4 +1,4 @@
-/** @file The dialogs that take one item out of this depot's stock, or correct a lot. */
+/** @file The dialogs that take one item out of this depot's stock, or correct, hold or release a lot. */
 
 import { createAmountInput } from "../amount-input.js";
 import { createField, createHint } from "../dom.js";
@@ -74,5 +74,26 @@ export function openExpiryDialog(context, { item, lot, expires_on: oldDate }) {
     item,
     lot,
     expires_on: expiry.value,
+  }));
+}
+
+/**
+ * @param {Context} context
+ * @param {Lot} lot
+ */
+export function openHoldDialog(context, { item, lot }) {
+  const hint = createHint("This depot cannot issue the lot until a supervisor releases it. Other depots still can.");
+  openEntryDialog(context, `Put lot ${lot} on hold`, [hint], () => ({ kind: "hold_lot", item, lot }));
+}
+
+/**
+ * @param {Context} context
+ * @param {Lot} lot
+ */
+export function openReleaseDialog(context, { lot, hold_sequence: sequence }) {
+  const hint = createHint("This depot can issue the lot again.");
+  openEntryDialog(context, `Release lot ${lot}`, [hint], () => ({
+    kind: "reverse",
+    target_sequence: Number(sequence),
   }));
 }

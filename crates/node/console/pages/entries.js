@@ -39,8 +39,11 @@ const KINDS = [
   "register",
   "split_household",
   "merge_household",
+  "request_stock",
+  "message",
+  "hold_lot",
 ];
-const IRREVERSIBLE_KINDS = ["reverse", "admin"];
+const IRREVERSIBLE_KINDS = ["reverse", "admin", "message"];
 const STATE_BADGES = /** @type {const} */ ({
   pending: ["wait", "Waiting"],
   applied: ["go", "Recorded"],

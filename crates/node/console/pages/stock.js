@@ -3,8 +3,15 @@
 import { createQuantityColumn, renderLotWarning } from "../columns.js";
 import { openTransferDialog } from "../dialogs/dispatch.js";
 import { openReceiveDialog } from "../dialogs/receive.js";
-import { openExpiryDialog, openSupplyDialog, openWriteOffDialog } from "../dialogs/stock.js";
+import {
+  openExpiryDialog,
+  openHoldDialog,
+  openReleaseDialog,
+  openSupplyDialog,
+  openWriteOffDialog,
+} from "../dialogs/stock.js";
 import { createButton, createField, createPanel, createSelect, createTable } from "../dom.js";
+import { isHeld } from "../entry.js";
 import { findItem, formatDate, formatIdentifier, getDepotName, getItemName } from "../format.js";
 import { createLedgerPage } from "../ledger-page.js";
 
@@ -30,8 +37,13 @@ export function createStockPage(context) {
     const isCorrectable = hasRole("supervisor") && item.is_lot_tracked === isLot;
     return [
       !isLot && createButton("Receive", () => openReceiveDialog(context, goods.item, incomingWaybills)),
-      createButton("Transfer", () => openTransferDialog(context, lots, goods)),
+      createButton("Transfer", () => openTransferDialog(context, lots, [goods])),
       catalog.recipients.length > 0 && createButton("Supply", () => openSupplyDialog(context, goods)),
+      isLot && !isHeld(goods) && createButton("Hold", () => openHoldDialog(context, goods)),
+      isLot &&
+        isHeld(goods) &&
+        hasRole("supervisor") &&
+        createButton("Release", () => openReleaseDialog(context, goods)),
       isCorrectable && createButton("Write off", () => openWriteOffDialog(context, goods)),
       isCorrectable && isLot && createButton("Correct expiry", () => openExpiryDialog(context, goods)),
     ];

@@ -1,13 +1,14 @@
-/** @file The waybills to and from this depot. */
+/** @file The waybills to and from this depot, and the requests for stock. */
 
 import { createWaybillColumns, renderWaybillLine } from "../columns.js";
 import { openConfirmDialog, openTakeBackDialog } from "../dialogs/arrival.js";
 import { openTransferDialog } from "../dialogs/dispatch.js";
 import { createButton, createPanel, createTable } from "../dom.js";
 import { createLedgerPage } from "../ledger-page.js";
+import { createRequestPanels } from "../request-panels.js";
 
 /** @import { Column } from "../dom.js" */
-/** @import { Context, Lot, Role, Waybill } from "../types.js" */
+/** @import { Context, Lot, Role, StockRequest, Waybill } from "../types.js" */
 
 const INITIAL_ROW_COUNT = 10;
 
@@ -44,16 +45,23 @@ export function createTransfersPage(context) {
   const sendButton = createButton("Send goods", () => openTransferDialog(context, lots), "inline");
   sendButton.disabled = true;
 
+  const requestPanels = createRequestPanels(context);
   const panels = [
     createPanel("Incoming", incomingTable.element),
     createPanel("Outgoing", hasRole("clerk") && sendButton, outgoingTable.element),
+    ...requestPanels.panels,
     createPanel("Closed", closedTable.element),
   ];
   return createLedgerPage(context, panels, async (read) => {
-    /** @type {[{waybills: Waybill[]}, {lots: Lot[]}]} */
-    const [{ waybills }, lotReply] = await Promise.all([read("waybills", { depot }), read("lots", { depot })]);
+    /** @type {[{waybills: Waybill[]}, {lots: Lot[]}, {requests: StockRequest[]}]} */
+    const [{ waybills }, lotReply, { requests }] = await Promise.all([
+      read("waybills", { depot }),
+      read("lots", { depot }),
+      read("requests", { depot }),
+    ]);
     lots = lotReply.lots;
     sendButton.disabled = false;
+    requestPanels.update(requests, lots);
     incomingTable.update(waybills.filter((row) => row.is_open && row.receiver === depot));
     outgoingTable.update(waybills.filter((row) => row.is_open && row.sender === depot));
     const closedWaybills = waybills.filter((row) => !row.is_open);

@@ -1,4 +1,4 @@
-//! What each depot issued on each date, from which the overview computes days of cover.
+//! What each depot issued on each date, from which the overview computes the rates of use.
 
 use std::collections::BTreeMap;
 
@@ -30,16 +30,22 @@ pub(crate) struct IssueTotals {
     pub day_count: u16,
     /// The net quantity in base units. It is negative if the reversals exceed the issues.
     pub quantities: Quantities,
-    /// The number of those dates on which the depot neither had nor issued the item.
-    stockout_day_counts: BTreeMap<(NodeIndex, ItemIndex), u16>,
+    /// The usable stock on each of those dates without an issue, ascending. A stock above the net quantity is left out.
+    idle_stocks: BTreeMap<(NodeIndex, ItemIndex), Vec<i64>>,
 }
 
 impl IssueTotals {
-    /// Returns the mean quantity of `item` that `depot` issued on a date on which it had any.
-    pub fn compute_daily_issue(&self, depot: NodeIndex, item: ItemIndex) -> f64 {
-        let quantity = self.quantities.get(&(depot, item)).map_or(0, |quantity| 0.max(*quantity));
-        let day_count = self.day_count - self.stockout_day_counts.get(&(depot, item)).unwrap_or(&0);
-        quantity as f64 / f64::from(day_count.max(1))
+    /// Returns `depot`'s mean daily issue of `item` beyond `excluded_quantity`, and the number of dates that the mean omits.
+    ///
+    /// A date without an issue shows that there was no demand only if the stock could have met a mean day's.
+    pub fn compute_daily_issue(&self, depot: NodeIndex, item: ItemIndex, excluded_quantity: u64) -> (f64, u16) {
+        let quantity = self.quantities.get(&(depot, item)).map_or(0, |quantity| 0.max(*quantity) as u64);
+        let quantity = quantity.saturating_sub(excluded_quantity) as f64;
+        let get_mean = |omitted_count: u16| quantity / f64::from((self.day_count - omitted_count).max(1));
+        let stocks = self.idle_stocks.get(&(depot, item)).into_iter().flatten();
+        let omitted_stocks = (0..).zip(stocks).take_while(|&(index, &stock)| (stock as f64) < get_mean(index));
+        let omitted_count = omitted_stocks.count() as u16;
+        (get_mean(omitted_count), omitted_count)
     }
 }
 
@@ -185,9 +191,12 @@ pub(super) fn select_issue_totals(
         let key = stock_keys.iter().find(|&&key| correct_date(key) == ledger.date().subtract_days(age_days));
         let mut opening_stocks = Quantities::new();
         key.map_or(Ok(()), |&key| OPENING_STOCKS.sum_quantities(connection, key, &mut opening_stocks))?;
-        for id in totals.quantities.keys() {
-            if [&opening_stocks, &issues, &closing_stocks].iter().all(|it| it.get(id).is_none_or(|&value| value <= 0)) {
-                *totals.stockout_day_counts.entry(*id).or_default() += 1;
+        for (id, &quantity) in &totals.quantities {
+            let [opening_stock, issue, closing_stock] =
+                [&opening_stocks, &issues, &closing_stocks].map(|it| it.get(id).map_or(0, |&value| value.max(0)));
+            let stock = opening_stock.max(closing_stock);
+            if issue == 0 && stock < quantity {
+                totals.idle_stocks.entry(*id).or_default().push(stock);
             }
         }
         // The earlier dates precede the table, and count as stocked.
@@ -196,6 +205,7 @@ pub(super) fn select_issue_totals(
         }
         closing_stocks = opening_stocks;
     }
+    totals.idle_stocks.values_mut().for_each(|stocks| stocks.sort_unstable());
     Ok(totals)
 }
 

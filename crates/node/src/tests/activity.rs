@@ -136,7 +136,7 @@ fn search_names_the_first_ticket_since_the_node_started() {
 }
 
 #[test]
-fn overview_has_days_of_cover_expiring_lots_and_old_waybills() {
+fn overview_has_stock_rates_expiring_lots_and_old_waybills() {
     let mut depot = Depot::new();
     let start_date = depot.ledger.date();
     let append_entries = |depot: &mut Depot, index, requests: &[Value]| {
@@ -171,21 +171,18 @@ fn overview_has_days_of_cover_expiring_lots_and_old_waybills() {
     assert!(stale);
     let (rice, rice_total) = (&overview.depots[2].items[0], &overview.totals[0]);
     assert_eq!((overview.observed_days, rice.stock, rice.daily_issue), (30, 99_690, 2.0));
-    assert_eq!((rice.days_of_cover, overview.depots[1].items[0].days_of_cover), (Some(49_845.0), None));
+    assert_eq!((rice.uncollected, rice.next_entitlements, rice.other_use, rice.runs_short_on), (130, 150, 0, None));
     assert_eq!(
-        (rice_total.cover.stock, rice_total.cover.daily_issue, rice_total.cover.in_transit),
+        (rice_total.supply.stock, rice_total.supply.daily_issue, rice_total.supply.in_transit),
         (399_660, 3.0, 200)
     );
     let medicine = overview.depots[2].items.iter().find(|cover| cover.item == "amoxicillin").unwrap();
     assert_eq!((medicine.stock, medicine.usable_stock), (30, 20));
     let get_cover = |depot: usize, item| overview.depots[depot].items.iter().find(|cover| cover.item == item).unwrap();
-    assert_eq!((get_cover(1, "diesel").daily_issue, get_cover(1, "diesel").days_of_cover), (0.0, Some(0.0)));
+    assert_eq!((get_cover(1, "diesel").daily_issue, get_cover(1, "diesel").runs_short_on), (0.0, Some(overview.date)));
     let (rice, medicine) = (get_cover(0, "rice"), get_cover(0, "amoxicillin"));
-    assert_eq!(
-        (rice.in_transit, rice.days_of_cover, rice.days_of_cover_after_arrival),
-        (200, Some(99_970.0), Some(100_170.0))
-    );
-    assert_eq!((medicine.in_transit, medicine.usable_in_transit, medicine.days_of_cover), (10, 0, None));
+    assert_eq!((rice.in_transit, rice.uncollected, rice.surplus), (200, 20, 99_900));
+    assert_eq!((medicine.in_transit, medicine.usable_in_transit, medicine.runs_short_on), (10, 0, None));
     let overview = json!(overview);
     let list_values = |list: &str, field: &str| {
         Value::from_iter(overview[list].as_array().unwrap().iter().map(|row| row[field].clone()))

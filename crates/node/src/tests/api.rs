@@ -16,7 +16,9 @@ use super::storage::create_depot_with_history;
 use crate::decode_history;
 
 const LARGE_REPLY_PATH: &str = "/v1/blocks/1?allow_stale=true";
-const READ_PATHS: [&str; 17] = [
+const READ_PATHS: [&str; 19] = [
+    "/v1/requests",
+    "/v1/messages",
     "/v1/overview",
     "/v1/waybills",
     "/v1/flags",

@@ -1,4 +1,4 @@
-//! Searches, reversals and days of cover after lost ids, gaps, damage and corrected dates.
+//! Searches, reversals and rates of issue after lost ids, gaps, damage and corrected dates.
 
 use axum::extract::Query;
 use rusqlite::Connection;
@@ -23,18 +23,18 @@ use crate::storage::Reader;
 
 impl Depot {
     /// Appends a block with `requests` at depot `index`, and returns the sequence number of the first.
-    fn append_requests(&mut self, index: NodeIndex, requests: &[Value]) -> u64 {
+    pub fn append_requests(&mut self, index: NodeIndex, requests: &[Value]) -> u64 {
         let sequence = self.ledger.get_next_sequence(index);
         let entries = requests.iter().map(|request| self.encode_entry(request.clone())).collect();
         self.append_block(vec![(index, entries)]);
         sequence
     }
 
-    fn append_operation(&mut self, operation: Operation) {
+    pub fn append_operation(&mut self, operation: Operation) {
         self.append_block(vec![(3, self.encode_operation(operation))]);
     }
 
-    fn set_day(&mut self, day: u16) {
+    pub fn set_day(&mut self, day: u16) {
         let date = self.genesis.parameters().start_date.add_days(day);
         if date < self.ledger.date() {
             let report = slotledger_ledger::Entry::Calendar { date }.encode().unwrap();
@@ -82,7 +82,7 @@ impl Depot {
     }
 
     /// Starts the node, which has no radio, for one read.
-    fn read_path(&self, path_and_query: &str) -> Value {
+    pub fn read_path(&self, path_and_query: &str) -> Value {
         let node = RunningNode::start(&self.config);
         let reply = node.send_get(&format!("{path_and_query}&allow_stale=true"));
         node.stop_node();
@@ -184,7 +184,7 @@ fn undone_card_replacement_stays_undone_when_it_is_made_again() {
 }
 
 #[test]
-fn days_of_cover_include_the_first_date_of_a_new_database() {
+fn daily_issue_includes_the_first_date_of_a_new_database() {
     let mut depot = Depot::new();
     depot.append_requests(2, &[create_diesel_issue(10)]);
     depot.store_blocks();
@@ -192,7 +192,7 @@ fn days_of_cover_include_the_first_date_of_a_new_database() {
 }
 
 #[test]
-fn days_of_cover_use_the_date_of_each_handover() {
+fn daily_issue_uses_the_date_of_each_handover() {
     let mut depot = Depot::new();
     depot.append_operation(Operation::SetLateIssues(Some(LateIssuePolicy::default())));
     let sequence = depot.append_requests(2, &[create_diesel_issue(10_000)]);
@@ -229,16 +229,16 @@ fn late_issue_from_before_the_first_issue_adds_no_observed_day() {
     assert_eq!(depot.get_issued_diesel(), (1, 4000.0));
 }
 
-/// Returns the `daily_issue` and `days_of_cover` of `item` at depot 2.
-fn read_cover(depot: &Depot, item: &str) -> [f64; 2] {
+/// Returns the `daily_issue` and `shortage` of `item` at depot 2.
+fn read_supply(depot: &Depot, item: &str) -> [f64; 2] {
     depot.store_blocks();
     let overview = depot.read_path("/v1/overview?");
     let cover = overview["depots"][2]["items"].as_array().unwrap().iter().find(|cover| cover["item"] == item).unwrap();
-    ["daily_issue", "days_of_cover"].map(|field| cover[field].as_f64().unwrap())
+    ["daily_issue", "shortage"].map(|field| cover[field].as_f64().unwrap())
 }
 
 #[test]
-fn days_of_cover_omit_the_dates_without_stock() {
+fn daily_issue_omits_the_dates_without_stock() {
     let receipt = json!({"kind": "receive", "item": "diesel", "quantity": 10_000, "occurred_on": "now"});
     // The last issue is booked on its date, or on a later one. The date advances daily, or in jumps.
     for (booking_day, day_step) in [(2, 1), (2, 30), (12, 1), (12, 30)] {
@@ -261,16 +261,24 @@ fn days_of_cover_omit_the_dates_without_stock() {
         advance_date(&mut depot, 25);
         depot.append_requests(2, std::slice::from_ref(&receipt));
         advance_date(&mut depot, 26);
-        assert_eq!(read_cover(&depot, "diesel"), [4000.0, 2.5], "days 0, 1, 2, 25 and 26; {booking_day} {day_step}");
+        assert_eq!(
+            read_supply(&depot, "diesel"),
+            [4000.0, 110_000.0],
+            "days 0, 1, 2, 25 and 26; {booking_day} {day_step}"
+        );
 
         depot.set_day(400);
         depot.set_day(26);
-        assert_eq!(read_cover(&depot, "diesel"), [4000.0, 2.5], "after a mistaken date; {booking_day} {day_step}");
+        assert_eq!(
+            read_supply(&depot, "diesel"),
+            [4000.0, 110_000.0],
+            "after a mistaken date; {booking_day} {day_step}"
+        );
     }
 }
 
 #[test]
-fn days_of_cover_omit_the_dates_before_the_first_delivery_and_after_an_expiry() {
+fn daily_issue_omits_the_dates_before_the_first_delivery_and_after_an_expiry() {
     let mut depot = Depot::new();
     let (start_date, item) = (depot.ledger.start_date(), "amoxicillin");
     let lots = depot.ledger.get_lots(Some(2)).into_iter().filter(|lot| lot.item == item);
@@ -282,11 +290,11 @@ fn days_of_cover_omit_the_dates_before_the_first_delivery_and_after_an_expiry() 
     depot.append_requests(2, &[create_receipt("A", 12), issue]);
     depot.set_day(20);
     depot.append_requests(2, &[create_receipt("B", 500)]);
-    assert_eq!(read_cover(&depot, item), [10.0, 10.0], "days 10, 11, 12 and 20");
+    assert_eq!(read_supply(&depot, item), [10.0, 200.0], "days 10, 11, 12 and 20");
 }
 
 #[test]
-fn days_of_cover_are_unchanged_by_a_mistyped_set_back() {
+fn daily_issue_is_unchanged_by_a_mistyped_set_back() {
     for has_gap in [false, true] {
         let mut depot = Depot::new();
         depot.append_requests(2, &[create_diesel_issue(10)]);
@@ -309,7 +317,7 @@ fn days_of_cover_are_unchanged_by_a_mistyped_set_back() {
 }
 
 #[test]
-fn days_of_cover_omit_the_date_that_a_gap_has_in_part() {
+fn daily_issue_omits_the_date_that_a_gap_has_in_part() {
     let mut depot = Depot::new();
     let sequence = depot.append_requests(2, &[create_diesel_issue(15_000)]);
     depot.install_checkpoint();
@@ -480,7 +488,7 @@ fn lag_outlasts_a_pause_the_first_frames_of_a_returning_link_and_a_neighbour_tha
 }
 
 #[test]
-fn days_of_cover_omit_the_date_of_the_upgrade_from_release_0_1_0() {
+fn daily_issue_omits_the_date_of_the_upgrade_from_release_0_1_0() {
     let mut depot = Depot::new();
     let source = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata/release-0.1.0");
     depot.genesis = serde_json::from_slice(&std::fs::read(source.join("genesis.json")).unwrap()).unwrap();

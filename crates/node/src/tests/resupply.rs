@@ -1,0 +1,96 @@
+//! The shortages and suggested transfers of the overview.
+
+use serde_json::{Value, json};
+use slotledger_ledger::{Operation, Registration};
+
+use super::fixture::{Depot, RunningNode};
+
+fn read_overview(depot: &Depot, query: &str) -> Value {
+    depot.store_blocks();
+    depot.read_path(&format!("/v1/overview?{query}"))
+}
+
+fn find_supply<'a>(supplies: &'a Value, item: &str) -> &'a Value {
+    supplies.as_array().unwrap().iter().find(|supply| supply["item"] == item).unwrap()
+}
+
+/// Returns the uncollected rations, the next entitlements, the other use, the shortage and the surplus.
+fn list_figures(supply: &Value) -> [u64; 5] {
+    ["uncollected", "next_entitlements", "other_use", "shortage", "surplus"].map(|name| supply[name].as_u64().unwrap())
+}
+
+fn create_write_off(item: &str, quantity: u64) -> Value {
+    json!({"kind": "write_off", "item": item, "quantity": quantity})
+}
+
+fn create_issue(card: u64, quantity: u64) -> Value {
+    json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": card})
+}
+
+fn create_supply(item: &str, quantity: u64) -> Value {
+    json!({"kind": "issue", "item": item, "quantity": quantity, "recipient": "clinic-1"})
+}
+
+#[test]
+fn needs_follow_the_entitlements_and_not_the_pace_of_a_distribution() {
+    let mut depot = Depot::new();
+    let households = [(1, 9, Some(2)), (2, 4, Some(2)), (3, 2, None), (4, 3, None), (5, 0, Some(2))];
+    let households = households.map(|(card, size, home_depot)| Registration { card: card.into(), size, home_depot });
+    depot.append_operation(Operation::RegisterHouseholds(households.into()));
+    // Card 2 collects a part away from home. Card 3 has no home and collects at depot 2, and card 4 does not collect.
+    depot.append_requests(2, &[create_write_off("rice", 98_800), create_issue(1, 450), create_issue(3, 30)]);
+    depot.append_requests(0, &[create_issue(2, 50)]);
+    let overview = read_overview(&depot, "horizon_days=29");
+    let rice = find_supply(&overview["depots"][2]["items"], "rice");
+    assert_eq!((list_figures(rice), &rice["runs_short_on"]), ([220, 0, 0, 0, 500], &Value::Null));
+    assert_eq!(list_figures(find_supply(&overview["depots"][0]["items"], "rice")), [0, 0, 0, 0, 99_950]);
+
+    let (overview, next_start) = (read_overview(&depot, ""), json!(depot.ledger.date().add_days(30)));
+    let rice = find_supply(&overview["depots"][2]["items"], "rice");
+    assert_eq!((list_figures(rice), &rice["runs_short_on"]), ([220, 750, 0, 250, 0], &next_start));
+    let total = find_supply(&overview["totals"], "rice");
+    assert_eq!((list_figures(total), &total["unassigned_need"]), ([370, 900, 0, 0, 299_400], &json!(300)));
+    let expected = json!({"sender": 1, "receiver": 2, "item": "rice", "quantity": 250, "lot": null, "expires_on": null, "needed_on": next_start});
+    assert_eq!(overview["suggested_transfers"], json!([expected]));
+
+    depot.append_requests(1, &[json!({"kind": "transfer", "item": "rice", "quantity": 260, "counterparty": 2})]);
+    depot.set_day(9);
+    depot.append_requests(2, &[create_supply("rice", 10)]);
+    let overview = read_overview(&depot, "");
+    assert_eq!(list_figures(find_supply(&overview["depots"][2]["items"], "rice")), [220, 750, 30, 30, 0]);
+}
+
+#[test]
+fn remainder_below_a_days_use_does_not_lower_the_rate() {
+    for (remainder, expected_use) in [(0, 150_000), (3, 150_000), (4000, 21_429)] {
+        let mut depot = Depot::new();
+        depot.append_requests(2, &[create_write_off("diesel", 5000 - remainder), create_supply("diesel", 7500)]);
+        depot.set_day(1);
+        depot.append_requests(2, &[create_supply("diesel", 7500)]);
+        depot.set_day(20);
+        depot.append_requests(2, &[json!({"kind": "receive", "item": "diesel", "quantity": 30_000})]);
+        let overview = read_overview(&depot, "");
+        assert_eq!(find_supply(&overview["depots"][2]["items"], "diesel")["other_use"], expected_use, "{remainder}");
+    }
+}
+
+#[test]
+fn suggestions_take_the_first_expiry_that_lasts_and_no_held_lot() {
+    let mut depot = Depot::new();
+    let date = depot.ledger.date();
+    let create_receipt = |lot: &str, quantity: u64, day| json!({"kind": "receive", "item": "amoxicillin", "quantity": quantity, "lot": lot, "expires_on": date.add_days(day)});
+    // Depot 2 uses 10 a day, and its 1,000 expire after 5 days.
+    depot.append_requests(2, &[create_receipt("OWN", 1010, 5), create_supply("amoxicillin", 10)]);
+    depot.append_requests(0, &[create_receipt("EARLY", 500, 4), create_receipt("LATE", 500, 300)]);
+    let hold = json!({"kind": "hold_lot", "item": "amoxicillin", "lot": "HELD"});
+    depot.append_requests(3, &[create_receipt("HELD", 500, 50), hold, create_receipt("SOON", 500, 12)]);
+    let overview = read_overview(&depot, "");
+    let supply = find_supply(&overview["depots"][2]["items"], "amoxicillin");
+    assert_eq!((list_figures(supply), &supply["runs_short_on"]), ([0, 0, 300, 250, 950], &json!(date.add_days(6))));
+    let transfers = overview["suggested_transfers"].as_array().unwrap().iter();
+    let transfers = transfers.map(|it| json!([it["sender"], it["lot"], it["quantity"], it["needed_on"]]));
+    let expected = json!([[3, "SOON", 70, date.add_days(6)], [0, "LATE", 180, date.add_days(13)]]);
+    assert_eq!(Value::from_iter(transfers), expected);
+    let reply = RunningNode::start(&depot.config).send_get("/v1/overview?allow_stale=true&horizon_days=181");
+    reply.assert_problem(422, "horizon_days");
+}
