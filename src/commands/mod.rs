@@ -19,6 +19,7 @@ mod keygen;
 mod medium;
 mod messages;
 mod node;
+mod offline_counter;
 mod report;
 mod restore;
 mod resupply;
@@ -58,6 +59,7 @@ pub enum Command {
     Messages(messages::Arguments),
     Stocktake(stocktake::Arguments),
     Date(date::Arguments),
+    OfflineCounter(offline_counter::Arguments),
     Status(status::Arguments),
     #[cfg(feature = "simulation")]
     Sim(sim::Arguments),
@@ -91,6 +93,7 @@ impl Command {
             Self::Token(arguments) => token::run(arguments),
             Self::Submit(arguments) => submit::run(*arguments),
             Self::Date(arguments) => date::run(arguments),
+            Self::OfflineCounter(arguments) => offline_counter::run(arguments),
             Self::Balance(arguments) => balance::run(arguments),
             Self::Resupply(arguments) => resupply::run(&arguments),
             Self::Messages(arguments) => messages::run(&arguments),

@@ -23,7 +23,10 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS catalog_hashes_v1 (
         chain_id TEXT, id TEXT, hash BLOB, PRIMARY KEY (chain_id, id)
     ) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS generated_ids_v1 (chain_id TEXT, id TEXT, PRIMARY KEY (chain_id, id)) WITHOUT ROWID;";
+    CREATE TABLE IF NOT EXISTS generated_ids_v1 (chain_id TEXT, id TEXT, PRIMARY KEY (chain_id, id)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS offline_entries_v1 (
+        chain_id TEXT, depot INTEGER, id TEXT, entry TEXT NOT NULL, UNIQUE (chain_id, depot, id)
+    );";
 /// The longest wait for another process's lock.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -86,6 +89,24 @@ impl History {
     pub(crate) fn is_generated_id(&self, id: &str) -> Result<bool, ClientError> {
         let query = "SELECT 1 FROM generated_ids_v1 WHERE chain_id = ?1 AND id = ?2";
         self.run_query(|connection| connection.prepare(query)?.exists(params![self.chain_id, id]))
+    }
+
+    /// Keeps the JSON `entry` that `depot`'s offline counter has accepted with `id`, or deletes it if `entry` is `None`.
+    pub(crate) fn set_offline_entry(&self, depot: u16, id: &str, entry: Option<&str>) -> Result<(), ClientError> {
+        let insert = "INSERT OR IGNORE INTO offline_entries_v1 VALUES (?1, ?2, ?3, ?4)";
+        let delete = "DELETE FROM offline_entries_v1 WHERE chain_id = ?1 AND depot = ?2 AND id = ?3";
+        self.run_query(|connection| match entry {
+            Some(entry) => connection.execute(insert, params![self.chain_id, depot, id, entry]).map(drop),
+            None => connection.execute(delete, params![self.chain_id, depot, id]).map(drop),
+        })
+    }
+
+    /// Returns the id and the JSON of each kept offline entry of `depot`, oldest first.
+    pub(crate) fn list_offline_entries(&self, depot: u16) -> Result<Vec<(String, String)>, ClientError> {
+        let query = "SELECT id, entry FROM offline_entries_v1 WHERE chain_id = ?1 AND depot = ?2 ORDER BY rowid";
+        self.run_query(|connection| {
+            connection.prepare(query)?.query_map(params![self.chain_id, depot], |row| row.try_into())?.collect()
+        })
     }
 
     /// Returns the content and the depot of each entry that was bound with `id`.

@@ -9,6 +9,7 @@ mod client;
 mod endpoints;
 mod error;
 mod history;
+mod offline;
 mod submission;
 mod transport;
 

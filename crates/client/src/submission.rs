@@ -27,7 +27,7 @@ impl Client {
     pub fn submit_entry(&self, id: &str, entry: &impl Serialize, wait_s: u64) -> Result<EntryReply, ClientError> {
         self.check_depot(id, entry)?;
         let post_entry =
-            |first_tried_height| self.post("/v1/entries", &Submission { id, first_tried_height, entry }, wait_s);
+            |first_tried_height| self.follow_offline_entry(self.post_entry(id, first_tried_height, entry, wait_s)?);
         if let EarlierTries::ExcludedUpTo(height) = self.earlier_tries {
             return post_entry(Some(height));
         }
@@ -46,6 +46,16 @@ impl Client {
             }
             result => result,
         }
+    }
+
+    pub(crate) fn post_entry(
+        &self,
+        id: &str,
+        first_tried_height: Option<u64>,
+        entry: &impl Serialize,
+        wait_s: u64,
+    ) -> Result<EntryReply, ClientError> {
+        self.post("/v1/entries", &Submission { id, first_tried_height, entry }, wait_s)
     }
 
     /// Submits `entry` until it is committed or `unknown`. At `deadline`, returns the last try's result instead.
@@ -144,7 +154,7 @@ impl Client {
         self.bind_entries([(id, entry)])
     }
 
-    fn get_depot(&self) -> Result<u16, ClientError> {
+    pub(crate) fn get_depot(&self) -> Result<u16, ClientError> {
         if let Some(&depot) = self.depot.get() {
             return Ok(depot);
         }

@@ -35,7 +35,8 @@ pub trait Core: Send {
     /// Returns the time at which [`Core::handle_timer`] is next due.
     fn next_timer_us(&self) -> i64;
 
-    /// Accepts an entry of this depot. The core emits [`Write::Pending`] for it at once.
+    /// Accepts an entry of this depot. The core emits [`Write::Pending`] for it at once. An entry of the offline counter
+    /// is never refused: it has no deadline, and its caller bounds their number.
     fn submit(&mut self, now_us: i64, ticket: Ticket, entry: EncodedEntry) -> Result<(), SubmitError>;
 
     /// Reports that the write `id` and all earlier ones are on disk.

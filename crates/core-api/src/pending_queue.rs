@@ -178,7 +178,7 @@ impl PendingQueue {
 
     /// Skips to the installed state `ledger`. Removes the entries that the skipped blocks may hold, and returns their
     /// tickets. Those are all entries unless this process `is_sole_sender`: before the recovery point the disk may be an
-    /// old copy, and under another key another node has served the depot.
+    /// old copy, and under another key another node has served the depot. The state shows whether it has an offline entry.
     pub fn resolve_gap(&mut self, ledger: &Ledger, is_sole_sender: bool) -> Vec<Ticket> {
         let skipped_count = ledger.get_next_sequence(self.depot) - self.first_sequence;
         self.first_sequence += skipped_count;
@@ -187,8 +187,12 @@ impl PendingQueue {
         }
         // More entries than this queue holds are from another process, whose boot entry is in the gap.
         self.is_last_sender &= is_sole_sender && skipped_count <= self.entries.len() as u64;
-        let mut indexes = 0..if self.is_last_sender { skipped_count } else { u64::MAX };
-        self.remove_entries(|_| indexes.next().is_some())
+        if self.is_last_sender {
+            let mut indexes = 0..skipped_count;
+            return self.remove_entries(|_| indexes.next().is_some());
+        }
+        let depot = self.depot;
+        self.remove_entries(|entry| entry.get_offline_tag().is_none() || ledger.is_offline_entry_booked(depot, entry))
     }
 
     /// Returns whether the committed `entry` is the report of a hold, or one that it has replaced.
@@ -209,8 +213,9 @@ impl PendingQueue {
             return self.entries.pop_front().map(|head| head.ticket);
         }
         self.is_last_sender &= !matches!(entry.decode(), Entry::Boot { .. });
-        let content = entry.to_content();
-        unknown_tickets.extend(self.remove_entries(|pending| pending.to_content() == content));
+        let (content, tag) = (entry.to_content(), entry.get_offline_tag());
+        let may_be_equal = |pending: &EncodedEntry| pending.get_offline_tag() == tag && pending.to_content() == content;
+        unknown_tickets.extend(self.remove_entries(may_be_equal));
         None
     }
 

@@ -43,7 +43,7 @@ pub struct Verdict {
     /// For an issue beyond an allowance or the stock: what remains of each of its items.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub remainders: Vec<Remainder>,
-    /// For an applied late issue: the codes of the items with which the household is over its allowance.
+    /// For an applied late or offline issue: the codes of the items with which the household is over its allowance.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub over_allowance: Vec<String>,
 }
@@ -85,6 +85,9 @@ pub struct EntryReply {
     pub source: Option<String>,
     /// The entry's progress.
     pub status: EntryStatus,
+    /// Present for an entry of the offline counter, unless the ledger has rejected it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offline_outcome: Option<crate::OfflineOutcome>,
     /// Whether the status `unknown` is not final, because the node with the depot's new key has the outcome.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_provisional: bool,

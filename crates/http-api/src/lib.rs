@@ -6,6 +6,7 @@ mod date;
 mod entries;
 mod ledger;
 mod notes;
+mod offline;
 mod overview;
 mod predictions;
 mod problem;
@@ -24,6 +25,7 @@ pub use ledger::{
     ProvisionalChanges, RecalledLots, Signer, Signers, StockRequests, Transfers, Waybills,
 };
 pub use notes::{NewNote, Note, Notes};
+pub use offline::*;
 pub use overview::{DepotSupply, ExpiringLot, ItemSupply, ItemTotal, OldWaybill, Overview, SuggestedTransfer};
 pub use predictions::{MAX_SERIES_BYTES, MAX_SERIES_LENGTH, Prediction, Predictions};
 pub use problem::ProblemDocument;

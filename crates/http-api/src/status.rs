@@ -27,6 +27,9 @@ pub struct NodeStatus {
     pub depot_date: Option<Date>,
     /// Names the clocks that contradict `date`.
     pub date_alarm: Option<String>,
+    /// The state of the offline counter.
+    #[serde(default)]
+    pub offline_counter: crate::OfflineCounter,
     /// Whether the node has caught up since it started.
     pub is_recovered: bool,
     /// The heights whose blocks the node lacks, because it caught up from a checkpoint.

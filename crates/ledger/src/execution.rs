@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, NodeIndex};
 
-use crate::{BlockSalt, Committee, Date, Header, ItemIndex, LotCode, Outcome, state::State};
+use crate::{BlockSalt, Committee, Date, Entry, Header, ItemIndex, LotCode, Outcome, state::State};
 
 /// Everything that follows from one block. [`crate::Ledger::apply`] adopts it.
 #[derive(Clone, Debug)]
@@ -98,8 +98,34 @@ pub enum MovementKind {
     TransitLoss,
     /// Goods were handed over on an earlier date, and booked by a late issue.
     LateIssue,
-    /// A late issue took its household beyond the item's allowance. It is only a marker: the quantity is 0.
+    /// A marker: a late or offline issue took its household beyond the item's allowance.
     OverAllowance,
+    /// A marker: an offline issue went to a card that officers had suspended or unregistered.
+    BlockedCard,
+    /// A marker: an offline issue took a lot that officers had recalled.
+    RecalledLot,
+    /// A marker: a generated entry overtook the target of an offline reversal, whose number is thus greater by one.
+    TargetShift,
+    /// A marker: the stock lacked goods of an offline issue, and a count adjustment has added them.
+    Shortage,
+}
+
+impl MovementKind {
+    /// Returns whether a movement of this kind only says something about its entry, and has quantity 0.
+    pub fn is_marker(self) -> bool {
+        matches!(self, Self::OverAllowance | Self::BlockedCard | Self::RecalledLot | Self::TargetShift | Self::Shortage)
+    }
+}
+
+impl Entry {
+    /// Returns the entry with the true number of its target, if it is an offline reversal with these `movements`.
+    pub fn resolve_target(mut self, movements: &[Movement]) -> Self {
+        if let Self::Reverse { sequence, .. } = &mut self {
+            let shift = movements.iter().filter(|movement| movement.kind == MovementKind::TargetShift).count();
+            *sequence = sequence.saturating_add(shift as u64);
+        }
+        self
+    }
 }
 
 /// One change to the stock of one item and lot.

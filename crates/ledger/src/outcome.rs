@@ -165,6 +165,13 @@ pub enum Rejection {
     TooManyRequests(usize),
     HeldLot { lot: LotCode, sequence: u64 },
     TooManyHolds(usize),
+    AwayFromHome(NodeIndex),
+    AwaitsAcknowledgement { depot: NodeIndex, last_date: Date },
+    OfflineCounterDisabled,
+    NotHomeHousehold(Card),
+    AlreadyBooked,
+    OfflineTagTooOld,
+    NothingToWithdraw,
 }
 
 impl Rejection {

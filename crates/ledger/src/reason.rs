@@ -211,6 +211,22 @@ impl Rejection {
                 "card {card} has collected in this period; reverse those issues first, or ask officers to correct or \
                  revoke the household"
             ),
+            Self::AwayFromHome(depot) => format!("this household collects only at {}", name_depot(depot)),
+            Self::AwaitsAcknowledgement { depot, last_date } => format!(
+                "{} may be serving these persons offline; they can collect here once it has acknowledged the change, \
+                 or else after {}",
+                name_depot(depot),
+                last_date.format_day_and_month()
+            ),
+            Self::OfflineCounterDisabled => "officers have not enabled the offline counter".to_owned(),
+            Self::NotHomeHousehold(card) => {
+                format!("the offline counter serves only this depot's home households, and card {card} is not one")
+            }
+            Self::AlreadyBooked => "an earlier copy of this offline entry is in the ledger".to_owned(),
+            Self::OfflineTagTooOld => {
+                "the ledger can no longer tell whether this offline entry is booked; look for it in a report".to_owned()
+            }
+            Self::NothingToWithdraw => "the withdrawn scan has issued nothing".to_owned(),
             Self::UnknownLot(lot) => format!("the depot holds nothing of lot {lot}"),
             Self::ExpiryUnchanged { lot, expires_on } => format!("lot {lot} already has expiry date {expires_on}"),
             Self::UnknownEntry(sequence) => format!("this depot has no entry {sequence}"),

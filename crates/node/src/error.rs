@@ -23,6 +23,9 @@ pub enum NodeError {
     /// The vote record or the founding marker cannot be read or written.
     #[error(transparent)]
     VoteRecord(#[from] VoteRecordError),
+    /// The record of the offline counter cannot be read or written.
+    #[error(transparent)]
+    OfflineRecord(#[from] crate::OfflineRecordError),
     /// The trusted committee cannot be read.
     #[error(transparent)]
     TrustedCommittee(#[from] crate::TrustedCommitteeError),

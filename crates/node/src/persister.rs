@@ -24,6 +24,8 @@ pub(crate) struct Persister {
     pub due_checkpoint: Option<Box<CertifiedState>>,
     pub commit_log: Option<CommitLog>,
     pub vote_files: VoteFiles,
+    /// Whether the depot may serve offline at the stored height.
+    pub may_serve_offline: bool,
 }
 
 impl Persister {
@@ -123,22 +125,27 @@ impl Persister {
         // The snapshot that follows an installation takes its state from the view.
         let is_installation = batch.chain_steps.iter().any(|step| matches!(step, ChainStep::Install(_)));
         let is_deferred = count_sync.is_some() && !is_installation;
+        if let Some(ledger) = &batch.ledger {
+            self.may_serve_offline = ledger.may_serve_offline(shared.config.index);
+        }
+        let last_ticket = batch.submissions.last().map(|last| last.ticket).filter(|_| self.may_serve_offline);
         let publish_batch = move || {
             count_sync.map_or(Ok(()), CountSync::sync_count)?;
+            last_ticket.map_or(Ok(()), |ticket| shared.offline_record.lock().write_ticket(ticket))?;
             shared.view.send_modify(|view| view.apply_batch(batch));
             Ok(())
         };
         if !is_deferred {
-            return Ok(publish_batch()?);
+            return publish_batch();
         }
         *count_thread = Some(Builder::new().spawn_scoped(scope, publish_batch).map_err(NodeError::System)?);
         Ok(())
     }
 }
 
-type CountThread<'scope> = Option<ScopedJoinHandle<'scope, Result<(), StorageError>>>;
+type CountThread<'scope> = Option<ScopedJoinHandle<'scope, Result<(), NodeError>>>;
 
-fn join_count_thread(count_thread: &mut CountThread) -> Result<(), StorageError> {
+fn join_count_thread(count_thread: &mut CountThread) -> Result<(), NodeError> {
     count_thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
 }
 

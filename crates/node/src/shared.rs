@@ -7,15 +7,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use slotledger_core_api::Status;
 use slotledger_crypto::Digest;
-use slotledger_replica::{REVIEW_INTERVAL_US, Replica, StaleReason, View};
+use slotledger_replica::{OfflineState, REVIEW_INTERVAL_US, Replica, StaleReason, View};
 use tokio::sync::{Semaphore, watch};
 
 use crate::clock_steps::ClockSteps;
 use crate::config::Config;
 use crate::driver::Driver;
-use crate::error::FailureSender;
+use crate::error::{FailureSender, NodeError};
 use crate::host_clock::WallClock;
 use crate::metrics::Metrics;
+use crate::offline_record::{OfflineRecord, OfflineRecordError};
 use crate::storage::{Checkpoints, Reader, RunningClock, StorageError};
 use crate::trusted_committee::write_trusted_committee;
 use crate::write_queue::WriteQueue;
@@ -38,6 +39,9 @@ pub(crate) struct Shared {
     pub checkpoints: Arc<Checkpoints>,
     /// Only the HTTP thread locks it.
     pub replica: Mutex<Replica>,
+    pub offline_record: Arc<Mutex<OfflineRecord>>,
+    /// The state in `offline_record`. It is locked while that is written, so that writes keep their order.
+    pub stored_offline_state: tokio::sync::Mutex<OfflineState>,
     pub wall_clock: WallClock,
     pub running_clock: RunningClock,
     pub clock_steps: Mutex<ClockSteps>,
@@ -77,8 +81,21 @@ impl Shared {
         self.replica.lock().find_lag_reason(view, status, self.driver.read_clock_us()?)
     }
 
+    /// Makes the replica's state of the offline counter durable.
+    pub async fn store_offline_state(&self) -> Result<(), OfflineRecordError> {
+        let mut stored_state = self.stored_offline_state.lock().await;
+        let (state, record) = (self.replica.lock().offline, Arc::clone(&self.offline_record));
+        if state != *stored_state {
+            tokio::task::spawn_blocking(move || record.lock().write_state(state))
+                .await
+                .expect("the write does not panic")?;
+            *stored_state = state;
+        }
+        Ok(())
+    }
+
     /// Keeps the replica and the view up to date with the core. Returns only on a failure.
-    pub async fn run_reviews(&self) -> Result<Infallible, StorageError> {
+    pub async fn run_reviews(&self) -> Result<Infallible, NodeError> {
         tokio::select! {
             result = self.run_state_reviews() => result,
             never = self.follow_link_key() => Ok(never),
@@ -114,7 +131,7 @@ impl Shared {
     }
 
     /// Calls [`Replica::review_state`] whenever it is due.
-    async fn run_state_reviews(&self) -> Result<Infallible, StorageError> {
+    async fn run_state_reviews(&self) -> Result<Infallible, NodeError> {
         while self.driver.get_status().is_none() {
             tokio::time::sleep(BOOT_CHECK_INTERVAL).await;
         }
@@ -124,6 +141,7 @@ impl Shared {
             let get_trigger = |view: &View| (view.is_recovered, view.ledger.date());
             let trigger = get_trigger(&views.borrow());
             self.review_state()?;
+            self.store_offline_state().await?;
             let change = views.wait_for(|view| get_trigger(view) != trigger);
             let timeout = self.driver.get_wall_duration(REVIEW_INTERVAL_US).unwrap_or(BOOT_CHECK_INTERVAL);
             let _ = tokio::time::timeout(timeout, change).await;

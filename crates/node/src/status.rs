@@ -37,6 +37,7 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
     let stale_reason = stale_reason.or(check_min_height(ledger.height(), min_height).err());
     let clock = crate::http::read_clock(shared);
     let depot_date = shared.replica.lock().calendar.get_own_date(ledger, clock).map(|(date, _)| date);
+    let offline_counter = crate::http::describe_offline_counter(shared);
     let status = NodeStatus {
         height: ledger.height(),
         state_root: hex::encode(ledger.state_root()),
@@ -46,6 +47,7 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
         stale_reason,
         depot_date,
         date_alarm: shared.replica.lock().calendar.alarm().map(str::to_owned),
+        offline_counter,
         is_recovered: view.is_recovered,
         history_gaps: view.gaps.iter().map(to_history_gap).collect(),
         slot_us: slotledger_consensus::timing::SLOT_US,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use slotledger_core_api::{SubmitError, Ticket};
-use slotledger_ledger::{EncodedEntry, QueuePreview};
+use slotledger_ledger::{Date, EncodedEntry, OfflinePreview, QueuePreview};
 
 use crate::records::{RequestHash, Submission, SubmissionContext, SubmissionState};
 use crate::refusal::Refusal;
@@ -49,6 +49,8 @@ pub(crate) struct SubmissionQueue {
     /// Once the node has recovered, only a block or a checkpoint removes an entry, so it is valid for its height.
     preview: Option<QueuePreview>,
     is_preview_reusable: bool,
+    /// Only a block or a checkpoint removes an entry of a client, so it is valid for its height and date.
+    offline_preview: Option<OfflinePreview>,
 }
 
 impl SubmissionQueue {
@@ -83,9 +85,41 @@ impl SubmissionQueue {
         Ok(self.preview.as_mut().expect("the preview is loaded"))
     }
 
+    /// As [`Self::get_preview`], on the depot's own `date`.
+    pub fn get_offline_preview<S: Store>(
+        &mut self,
+        view: &View,
+        store: &S,
+        date: Date,
+    ) -> Result<&mut OfflinePreview, S::Error> {
+        if self.offline_preview.as_ref().is_none_or(|preview| preview.get_base() != (view.ledger.height(), date)) {
+            let mut preview = OfflinePreview::new(&view.ledger, view.depot, date);
+            for submission in self.list_queued_submissions(store)? {
+                preview.push_entry(submission.entry.clone(), submission.get_acceptance());
+            }
+            self.offline_preview = Some(preview);
+        }
+        Ok(self.offline_preview.as_mut().expect("the preview is loaded"))
+    }
+
+    /// Returns the sequence number that the next entry gets if only the clients' entries commit before it.
+    pub fn get_next_client_sequence<S: Store>(&mut self, view: &View, store: &S) -> Result<u64, S::Error> {
+        self.drop_outdated_preview(view);
+        match &self.offline_preview {
+            Some(preview) => Ok(preview.get_next_client_sequence()),
+            None => Ok(self.get_preview(view, store)?.get_next_client_sequence()),
+        }
+    }
+
+    /// Returns whether the offline counter has withdrawn the queued `submission`.
+    pub fn is_withdrawn(&self, submission: &Submission) -> bool {
+        self.offline_preview.as_ref().is_some_and(|preview| preview.is_withdrawn(submission.ticket))
+    }
+
     /// Releases a preview that `view` has outdated, which keeps an old state in memory.
     pub fn drop_outdated_preview(&mut self, view: &View) {
         self.preview.take_if(|preview| !self.is_preview_reusable || preview.get_height() != view.ledger.height());
+        self.offline_preview.take_if(|preview| preview.get_base().0 != view.ledger.height());
     }
 
     /// Returns the queued entries that `store` does not show yet.
@@ -118,7 +152,9 @@ impl SubmissionQueue {
         new_submission: NewSubmission,
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
     ) -> Result<Ticket, Refusal> {
-        check_view(view)?;
+        if new_submission.entry.get_offline_tag().is_none() {
+            check_view(view)?;
+        }
         let NewSubmission { id, request_hash, source, context, entry, submitted_by, submitted_unix_ms, is_unknown } =
             new_submission;
         let state = if is_unknown { SubmissionState::Unknown } else { SubmissionState::Pending };
@@ -130,6 +166,9 @@ impl SubmissionQueue {
             self.last_source_ticket = ticket;
         }
         if let Some(preview) = self.preview.as_mut().filter(|_| !is_unknown) {
+            preview.push_entry(submission.entry.clone(), submission.get_acceptance());
+        }
+        if let Some(preview) = self.offline_preview.as_mut().filter(|_| !is_unknown) {
             preview.push_entry(submission.entry.clone(), submission.get_acceptance());
         }
         self.unsynced.push_back(submission);

@@ -3,9 +3,10 @@
 use slotledger_core_api::SubmitError;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::Role;
-use slotledger_ledger::{EntryKind, MAX_ENTRY_BYTES, Question, RequestError};
+use slotledger_ledger::{Catalog, EntryKind, MAX_ENTRY_BYTES, OfflineRefusal, Question, Rejection, RequestError};
 
 use crate::calendar::DateRefusal;
+use crate::offline_counter::ClosedReason;
 use crate::records::Submission;
 use crate::view::StaleReason;
 
@@ -74,6 +75,29 @@ pub enum Refusal {
     /// It may record an event a second time. The submission is the latest one that the question names.
     #[error("{0}")]
     Repetition(Question, Option<Box<Submission>>),
+    /// The offline counter, or the counter for home households, is closed.
+    #[error(transparent)]
+    Closed(#[from] ClosedReason),
+    /// The offline counter does not take it.
+    #[error(transparent)]
+    Offline(#[from] OfflineRefusal),
+    /// The offline counter finds that it breaks a rule, for this reason.
+    #[error("{1}")]
+    OfflineRejection(Rejection, String),
+    /// The offline counter's queue is at its limit.
+    #[error("the offline counter holds its limit of {} entries", crate::MAX_OFFLINE_QUEUE_COUNT)]
+    OfflineQueueFull,
+    /// It has an `offline_tag`, and the node awaits no such entry.
+    #[error("this node awaits no resent offline entry; a supervisor must send it")]
+    LateResend,
+}
+
+impl Refusal {
+    pub(crate) fn from_offline_refusal(refusal: OfflineRefusal, catalog: &Catalog) -> Self {
+        let OfflineRefusal::Rejected(rejection) = refusal else { return refusal.into() };
+        let reason = rejection.describe(catalog);
+        Self::OfflineRejection(rejection, reason)
+    }
 }
 
 /// Why the admission of a request ended without a result.

@@ -6,6 +6,7 @@ use slotledger_ledger::{Catalog, EncodedEntry, ItemHistory, RuleAnnouncer};
 
 use crate::calendar::{Calendar, HostClock, LedgerState, PendingEntry, Review};
 use crate::lag::LagMonitor;
+use crate::offline_counter::{OfflineReview, OfflineState};
 use crate::queue::{NewSubmission, SubmissionQueue};
 use crate::records::Submission;
 use crate::store::Store;
@@ -58,6 +59,9 @@ pub struct Replica {
     pub(crate) item_history: ItemHistory,
     /// The depot's date, and its sources.
     pub calendar: Calendar,
+    /// The state of the offline counter, which the driver loads and stores.
+    pub offline: OfflineState,
+    pub(crate) offline_review: OfflineReview,
     /// The answer to the question `downtime` about this boot.
     pub(crate) is_downtime_overnight: Option<bool>,
     /// The last answer to the question `date_jump`.
@@ -78,6 +82,8 @@ impl Replica {
             queue: SubmissionQueue::default(),
             item_history: ItemHistory::new(genesis_catalog.clone()),
             calendar: Calendar::default(),
+            offline: OfflineState::default(),
+            offline_review: OfflineReview::default(),
             is_downtime_overnight: None,
             date_jump: None,
             announcer: RuleAnnouncer::default(),
@@ -98,8 +104,8 @@ impl Replica {
         self.queue.find_submission(view, store, id)
     }
 
-    /// Logs a change of state, follows the date, and submits a due date report, rule announcement or readiness report. Call it as soon as
-    /// the core has booted, as soon as the view is recovered, and every [`REVIEW_INTERVAL_US`].
+    /// Logs a change of state, follows the date, and submits a due date report, acknowledgement, rule announcement or
+    /// readiness report. Call it as soon as the core has booted, as soon as the view is recovered, and every [`REVIEW_INTERVAL_US`].
     pub fn review_state<S: Store>(
         &mut self,
         view: &View,
@@ -109,6 +115,7 @@ impl Replica {
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
     ) -> Result<Review, S::Error> {
         self.queue.drop_outdated_preview(view);
+        self.review_offline_counter(view, status);
         let is_stalled = !matches!(status.state, State::Ready);
         self.disk_lack_count = if is_stalled && lacks_disks(view, status) { self.disk_lack_count + 1 } else { 0 };
         let state = match view.get_stale_reason() {
@@ -127,6 +134,7 @@ impl Replica {
         if review.hold.is_none()
             && state != LedgerState::Stale
             && let Some(entry) = report
+                .or_else(|| self.poll_acknowledgement(view))
                 .or_else(|| self.announcer.poll_entry(ledger, view.depot, now_us))
                 .or_else(|| self.poll_readiness_report(view, status, now_us))
             && !self.queue.has_generated_entry(view, store)?

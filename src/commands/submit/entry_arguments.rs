@@ -73,6 +73,12 @@ pub struct EntryArguments {
     /// The same as --is-counted false
     #[arg(long)]
     ignore_later_counts: bool,
+    /// Send the entry to the open offline counter, and return with its verdict instead of a commit
+    #[arg(long, visible_alias = "offline")]
+    pub is_offline: bool,
+    /// The id of the waiting issue that an offline reversal withdraws
+    #[arg(long, value_name = "ID")]
+    target_id: Option<String>,
     /// The number of this depot's entry to reverse or flag
     #[arg(long, value_name = "NUMBER")]
     target_sequence: Option<u64>,
@@ -123,6 +129,9 @@ impl EntryArguments {
             text: self.text,
             fragment: self.fragment,
             ignore_later_counts: self.ignore_later_counts,
+            is_offline: self.is_offline,
+            target_id: self.target_id,
+            offline_tag: None,
             after_sequence: self.after_sequence,
             occurred_on: self.occurred_on,
             supplier: self.supplier,

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use slotledger_client::{Client, ClientError, EntryReply, EntryStatus};
-use slotledger_ledger::{Catalog, EntryRequest};
+use slotledger_http_api::OfflineOutcome;
+use slotledger_ledger::{Catalog, EntryRequest, Quantity};
 
 use self::entry_arguments::EntryArguments;
 use crate::answer_arguments::AnswerArguments;
@@ -16,7 +17,7 @@ use crate::questions::answer_questions;
 
 /// Submit one entry and wait for its commit
 ///
-/// Fails unless the entry is committed and applied, or accepted with --no-wait.
+/// Fails unless the entry is committed and applied, or accepted with --no-wait or --is-offline.
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
 pub struct Arguments {
@@ -47,7 +48,9 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let timeout = Duration::from_secs(arguments.timeout_s.into());
     let deadline = Instant::now() + timeout;
-    let client = arguments.connection.connect_until(deadline)?;
+    let is_offline = arguments.entry.is_offline;
+    let no_wait = arguments.no_wait || is_offline;
+    let client = arguments.connection.connect_until(deadline)?.with_stale_reads(is_offline);
     let client = if arguments.id.is_some() && !arguments.first_try { client.allow_for_earlier_tries() } else { client };
     let create_id = |client: &Client| {
         let id = client.create_id(&hex::encode(rand::random::<[u8; 8]>()))?;
@@ -61,6 +64,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     })?;
     // An earlier catalog may have had the request's names and packs, and then only the node knows the outcome.
     if let Err(error) = request.normalize(&catalog)
+        && request.target_id.is_none()
         && !client.has_tried(&id)?
         && client.retry_until(deadline, |client| client.get_entry(&id, 0))?.is_none()
     {
@@ -72,7 +76,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let result = answer_questions(&mut body, |body| {
         // The timeout starts again after each answer.
         let deadline = first_deadline.take().unwrap_or_else(|| Instant::now() + timeout);
-        if arguments.no_wait {
+        if no_wait {
             client.with_deadline(deadline).retry_until(deadline, |client| client.submit_entry(&id, body, 0))
         } else {
             client.commit_entry(&id, body, deadline)
@@ -89,7 +93,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.json { print_json(&reply) } else { print_reply(&reply, &catalog) }
         .with_context(|| format!("the node has the entry; repeat the command with --id {id:?} to learn its outcome"))?;
     match (reply.status, reply.verdict.reason, reply.reversed_by) {
-        (EntryStatus::Pending, ..) if !arguments.no_wait => bail!(retry_hint),
+        (.., None) if reply.offline_outcome == Some(OfflineOutcome::Booked) => Ok(()),
+        (EntryStatus::Pending, ..) if !no_wait => bail!(retry_hint),
         (EntryStatus::Unknown, Some(reason), _) => bail!("entry {id:?} is not confirmed: {reason}"),
         (EntryStatus::Unknown, ..) => bail!("the node lost its disk and cannot tell whether entry {id:?} was recorded"),
         (_, Some(reason), _) => bail!("entry rejected: {reason}"),
@@ -137,6 +142,9 @@ fn find_counterparty(name: &str, depot: Option<u16>, first_depot: Option<u16>) -
 
 fn print_reply(reply: &EntryReply, catalog: &Catalog) -> anyhow::Result<()> {
     let id = &reply.id;
+    if let Some(outcome) = reply.offline_outcome.filter(|_| !reply.is_applied()) {
+        return print_offline_reply(reply, outcome, catalog);
+    }
     let (Some(outcome), Some(height), Some(index), Some(sequence)) =
         (&reply.verdict.outcome, reply.height, reply.index, reply.sequence)
     else {
@@ -159,5 +167,24 @@ fn print_reply(reply: &EntryReply, catalog: &Catalog) -> anyhow::Result<()> {
         ["available".into(), remainder.item.clone(), quantity, String::new()]
     });
     let rows = Vec::from_iter(movements.chain(remainders));
+    if rows.is_empty() { Ok(()) } else { print_table(rows) }
+}
+
+fn print_offline_reply(reply: &EntryReply, outcome: OfflineOutcome, catalog: &Catalog) -> anyhow::Result<()> {
+    let text = match outcome {
+        OfflineOutcome::HandOver => "hand over offline; no other depot has seen it",
+        OfflineOutcome::Stored => "stored offline; no other depot has seen it",
+        OfflineOutcome::Booked => "booked by an earlier copy",
+    };
+    print_line(format!("{}: {text}", reply.id))?;
+    let entry = &reply.entry;
+    let single_line =
+        entry.item.as_ref().zip(entry.quantity.as_ref()).map(|(item, quantity)| (item, quantity, &entry.lot));
+    let lines = entry.lines.iter().flatten().map(|line| (&line.item, &line.quantity, &line.lot)).chain(single_line);
+    let rows = Vec::from_iter(lines.filter_map(|(item, quantity, lot)| {
+        let &Quantity::BaseUnits(quantity) = quantity else { return None };
+        let lot = lot.as_ref().map(|lot| format!("lot {lot}"));
+        Some([item.clone(), format_quantity(catalog, item, quantity), lot.unwrap_or_default()])
+    }));
     if rows.is_empty() { Ok(()) } else { print_table(rows) }
 }

@@ -37,13 +37,15 @@ impl Core for Node {
 
     fn submit(&mut self, now_us: i64, ticket: Ticket, entry: EncodedEntry) -> Result<(), SubmitError> {
         self.now = LocalTime(now_us);
-        self.check_admission()?;
-        self.detect_pause();
-        if self.health.is_refusing_entries(self.now) {
-            return Err(SubmitError::OutOfSync);
+        if entry.get_offline_tag().is_none() {
+            self.check_admission()?;
+            self.detect_pause();
+            if self.health.is_refusing_entries(self.now) {
+                return Err(SubmitError::OutOfSync);
+            }
+            let model = self.chain.load_model(self.chain.height() + 1);
+            self.mempool.check_room(self.chain.ledger(), self.get_latest_ledger(), &model, self.now)?;
         }
-        let model = self.chain.load_model(self.chain.height() + 1);
-        self.mempool.check_room(self.chain.ledger(), self.get_latest_ledger(), &model, self.now)?;
         let write_id = self.outbox.request_write(Write::Pending(ticket, entry.clone()));
         self.mempool.push_entry(ticket, entry, write_id, self.now);
         Ok(())

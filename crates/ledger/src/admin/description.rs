@@ -179,6 +179,15 @@ impl Describer<'_> {
                 daily_count.map(|count| format!("at most {} per depot and day", count_nouns(count, "change"))),
                 max_size.map(|size| format!("a new household has at most {}", count_nouns(size, "person"))),
             ]),
+            Update::SetCollection { policy: crate::CollectionPolicy::AnyDepot } => {
+                "a household may collect at any depot".to_owned()
+            }
+            Update::SetCollection { policy: crate::CollectionPolicy::HomeDepot } => {
+                "a household that has a home depot collects only there".to_owned()
+            }
+            Update::SetOfflineCounter { is_enabled } => {
+                format!("supervisors may {}open the offline counter", if *is_enabled { "" } else { "not " })
+            }
             Update::SetDateApplyingScheduled { date } => {
                 format!("the ledger's date becomes {date}, even if that applies scheduled operations for good")
             }

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{AdminError, DepotLimits, Operation, Registration};
-use crate::{Card, Catalog, Category, Date, Item, LateIssuePolicy, Recipient, RecipientKind, UtcOffset};
+use crate::{
+    Card, Catalog, Category, CollectionPolicy, Date, Item, LateIssuePolicy, Recipient, RecipientKind, UtcOffset,
+};
 
 /// The first rule version with [`Operation::Update`].
 pub const UPDATE_RULE_VERSION: u32 = 3;
@@ -83,6 +85,14 @@ pub enum Update {
         /// [`crate::AdminView::change_count`] at the proposal.
         change_count: u64,
     },
+    /// Sets where households collect.
+    SetCollection {
+        policy: CollectionPolicy,
+    },
+    /// Sets whether supervisors may open the offline counter.
+    SetOfflineCounter {
+        is_enabled: bool,
+    },
 }
 
 /// The fields of an [`Item`] to change. A pack of size 0 is removed.
@@ -121,6 +131,8 @@ impl Update {
         match self {
             Self::SetDateApplyingScheduled { .. }
             | Self::SetUtcOffset { .. }
+            | Self::SetCollection { .. }
+            | Self::SetOfflineCounter { .. }
             | Self::SetRegistration { .. }
             | Self::ResizeHousehold { .. } => 4,
             _ => UPDATE_RULE_VERSION,
@@ -187,6 +199,8 @@ impl Update {
             update @ (Self::SetDate { .. }
             | Self::SetDateApplyingScheduled { .. }
             | Self::SetUtcOffset { .. }
+            | Self::SetCollection { .. }
+            | Self::SetOfflineCounter { .. }
             | Self::SetRegistration { .. }) => Operation::Update(update),
         })
     }

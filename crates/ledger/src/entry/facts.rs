@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::{
-    DecodeError, EncodeError, Entry, MAX_REFERENCE_BYTES, OccurredOn,
+    Beneficiary, DecodeError, EncodeError, Entry, MAX_REFERENCE_BYTES, OccurredOn, OfflineTag,
     bits::{FieldReader, FieldWriter},
     is_valid_text,
 };
@@ -34,6 +34,7 @@ pub(crate) struct Facts {
     pub supplier: Option<String>,
     pub reference: Option<String>,
     pub count: Option<CountFacts>,
+    pub offline_tag: Option<OfflineTag>,
 }
 
 /// Whether the last counts already reflect the entry, for the goods whose dates do not decide that.
@@ -110,8 +111,22 @@ impl Facts {
         let is_valid = (entry.moves_stock() || *self == Self::default())
             && (is_count || self.count.is_none())
             && (matches!(entry, Entry::Receive { .. }) || !has_origin)
-            && self.count.as_ref().is_none_or(CountFacts::is_valid);
+            && self.count.as_ref().is_none_or(CountFacts::is_valid)
+            && self.offline_tag.is_none_or(|tag| self.is_valid_offline_entry(entry, tag));
         is_valid.then_some(()).ok_or(EncodeError::InvalidFacts)
+    }
+
+    fn is_valid_offline_entry(&self, entry: &Entry, tag: OfflineTag) -> bool {
+        match entry {
+            Entry::Issue { beneficiary: Beneficiary::Household(_), .. }
+            | Entry::Receive { .. }
+            | Entry::Confirm { .. }
+            | Entry::ConfirmLines { .. } => {
+                tag.withdrawal.is_none() && matches!(self.occurred_on, Some(OccurredOn::Date(_)))
+            }
+            Entry::Reverse { .. } => tag.withdrawal.is_some(),
+            _ => false,
+        }
     }
 
     /// Returns the prefix, which is empty if nothing is stated.
@@ -130,17 +145,14 @@ impl Facts {
                 writer.write_date(date);
             }
         }
-        let has_only_time = *self == Self { occurred_on: self.occurred_on, ..Self::default() };
-        writer.write_flag(!has_only_time);
-        if !has_only_time {
-            write_answers(&mut writer, &self.answers);
-            writer.write_option(self.receiver_end_sequence, |writer, sequence| {
-                writer.write_golomb(SEQUENCE_ORDER, sequence);
-                write_flags(writer, &self.counted_loads);
-            });
-            writer.write_option(self.supplier.as_deref(), FieldWriter::write_text);
-            writer.write_option(self.reference.as_deref(), FieldWriter::write_text);
-            writer.write_option(self.count.as_ref(), write_count_facts);
+        let details = Self { occurred_on: None, offline_tag: None, ..self.clone() };
+        if let Some(tag) = self.offline_tag {
+            // Empty details announce the tag, so that no other entry needs a bit for it.
+            writer.write_option(Some(&Self::default()), write_details);
+            tag.write_fields(&mut writer);
+            writer.write_option(Some(&details).filter(|&it| *it != create_offline_details()), write_details);
+        } else {
+            writer.write_option(Some(&details).filter(|&it| *it != Self::default()), write_details);
         }
         writer.into_bytes()
     }
@@ -158,19 +170,44 @@ impl Facts {
             2 => Some(OccurredOn::Unknown),
             _ => Some(OccurredOn::Date(reader.read_date()?)),
         };
-        let mut facts = Self { occurred_on, ..Self::default() };
-        if reader.read_flag()? {
-            facts.answers = read_answers(&mut reader)?;
-            facts.receiver_end_sequence = reader.read_option(|it| it.read_golomb(SEQUENCE_ORDER, "sequence"))?;
-            if facts.receiver_end_sequence.is_some() {
-                facts.counted_loads = read_flags(&mut reader)?;
+        let details = match reader.read_option(read_details)? {
+            Some(details) if details == Self::default() => {
+                let offline_tag = Some(OfflineTag::read_fields(&mut reader)?);
+                Self { offline_tag, ..reader.read_option(read_details)?.unwrap_or_else(create_offline_details) }
             }
-            facts.supplier = reader.read_option(|reader| reader.read_text("supplier"))?;
-            facts.reference = reader.read_option(|reader| reader.read_text("reference"))?;
-            facts.count = reader.read_option(read_count_facts)?;
-        }
-        Ok((facts, reader.into_remainder()))
+            details => details.unwrap_or_default(),
+        };
+        Ok((Self { occurred_on, ..details }, reader.into_remainder()))
     }
+}
+
+/// Returns the details of most offline entries: their goods have moved after every count that precedes them.
+fn create_offline_details() -> Facts {
+    Facts { answers: Answers::IgnoreCounts, ..Facts::default() }
+}
+
+/// Writes the facts other than `occurred_on` and `offline_tag`.
+fn write_details(writer: &mut FieldWriter, facts: &Facts) {
+    write_answers(writer, &facts.answers);
+    writer.write_option(facts.receiver_end_sequence, |writer, sequence| {
+        writer.write_golomb(SEQUENCE_ORDER, sequence);
+        write_flags(writer, &facts.counted_loads);
+    });
+    writer.write_option(facts.supplier.as_deref(), FieldWriter::write_text);
+    writer.write_option(facts.reference.as_deref(), FieldWriter::write_text);
+    writer.write_option(facts.count.as_ref(), write_count_facts);
+}
+
+fn read_details(reader: &mut FieldReader) -> Result<Facts, DecodeError> {
+    let mut facts = Facts { answers: read_answers(reader)?, ..Facts::default() };
+    facts.receiver_end_sequence = reader.read_option(|it| it.read_golomb(SEQUENCE_ORDER, "sequence"))?;
+    if facts.receiver_end_sequence.is_some() {
+        facts.counted_loads = read_flags(reader)?;
+    }
+    facts.supplier = reader.read_option(|reader| reader.read_text("supplier"))?;
+    facts.reference = reader.read_option(|reader| reader.read_text("reference"))?;
+    facts.count = reader.read_option(read_count_facts)?;
+    Ok(facts)
 }
 
 impl CountFacts {

@@ -6,6 +6,7 @@ mod encoded;
 mod facts;
 mod lot_code;
 mod occurred_on;
+mod offline_tag;
 mod submitter;
 mod validation;
 
@@ -26,6 +27,7 @@ pub use self::{
     encoded::{DecodeError, EncodeError, EncodedEntry},
     lot_code::{LotCode, LotCodeError},
     occurred_on::{OccurredOn, OccurredOnError},
+    offline_tag::{OfflineTag, OfflineTagError, Withdrawal},
 };
 use crate::{Card, CardNumber, Date, HouseholdEntry, ItemIndex, LotHold, Message, RecipientIndex, StockRequest};
 
@@ -281,6 +283,11 @@ pub enum Entry {
     LotHold(LotHold),
     /// A supervisor registers, splits or merges a household.
     Household(HouseholdEntry),
+    /// The depot's node has the state at `height`, and its offline entries from earlier states precede this one.
+    Acknowledgement {
+        /// That height.
+        height: u32,
+    },
 }
 
 impl Entry {
@@ -288,6 +295,7 @@ impl Entry {
     pub(crate) fn get_rule_version(&self) -> u32 {
         let get_card_version = |card: Card| if card.is_released() { 1 } else { 2 };
         match *self {
+            Self::Acknowledgement { .. } => 4,
             Self::DateAbstention | Self::ElapsedDay { .. } | Self::Household(_) => 4,
             Self::StockRequest(_) | Self::Message(_) | Self::LotHold(_) => 4,
             Self::CorrectedCalendar { .. }
@@ -338,6 +346,7 @@ impl Entry {
             | Self::Admin(_)
             | Self::Calendar { .. }
             | Self::DateAbstention
+            | Self::Acknowledgement { .. }
             | Self::ElapsedDay { .. }
             | Self::CorrectedCalendar { .. }
             | Self::Boot { .. }
@@ -371,6 +380,7 @@ impl Entry {
             | Self::Admin(_)
             | Self::Calendar { .. }
             | Self::DateAbstention
+            | Self::Acknowledgement { .. }
             | Self::ElapsedDay { .. }
             | Self::CorrectedCalendar { .. }
             | Self::Boot { .. }
@@ -401,6 +411,7 @@ impl Entry {
             | Self::Admin(_)
             | Self::Calendar { .. }
             | Self::DateAbstention
+            | Self::Acknowledgement { .. }
             | Self::ElapsedDay { .. }
             | Self::CorrectedCalendar { .. }
             | Self::Boot { .. }
@@ -423,13 +434,13 @@ impl Entry {
     pub fn is_system(&self) -> bool {
         match self {
             Self::Admin(fragment) => fragment.get_announced_rule_version().is_some() || fragment.is_readiness_report(),
-            _ => self.is_date_report() || matches!(self, Self::Boot { .. }),
+            _ => self.is_date_report() || matches!(self, Self::Boot { .. } | Self::Acknowledgement { .. }),
         }
     }
 
     /// See [`EncodedEntry::is_dated`].
     pub fn is_dated(&self) -> bool {
-        !self.is_date_report() && !matches!(self, Self::Boot { .. } | Self::Admin(_))
+        !self.is_date_report() && !matches!(self, Self::Boot { .. } | Self::Admin(_) | Self::Acknowledgement { .. })
     }
 
     /// Returns whether the entry tells what its depot knows of the date.

@@ -53,6 +53,7 @@ pub(super) fn validate_entry(entry: &Entry) -> Result<(), EncodeError> {
         | Entry::CorrectExpiry { .. }
         | Entry::Calendar { .. }
         | Entry::DateAbstention
+        | Entry::Acknowledgement { .. }
         | Entry::ElapsedDay { .. }
         | Entry::CorrectedCalendar { .. }
         | Entry::Boot { .. } => Ok(()),

@@ -115,7 +115,8 @@ impl PastEntry {
     pub(super) fn iter_movements(&self, line: &Line) -> impl Iterator<Item = &Movement> {
         self.movements.iter().filter(|movement| {
             (movement.item, &movement.lot) == (line.item, &line.lot)
-                && !matches!(movement.kind, MovementKind::TransitLoss | MovementKind::OverAllowance)
+                && movement.kind != MovementKind::TransitLoss
+                && !movement.kind.is_marker()
         })
     }
 

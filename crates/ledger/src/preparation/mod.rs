@@ -7,6 +7,7 @@ mod cut_off;
 mod earlier_counts;
 mod history;
 mod movement;
+mod offline;
 mod pending_ids;
 mod queue;
 mod receiver;
@@ -19,6 +20,7 @@ use std::collections::BTreeMap;
 use slotledger_crypto::NodeIndex;
 
 pub use self::history::{Acceptance, DepotHistory, PastEntry};
+pub use self::offline::{OfflinePreview, OfflineRefusal, OfflineVerdict};
 pub use self::queue::QueuePreview;
 use crate::{
     EncodeError, EncodedEntry, Entry, EntryRequest, Ledger, Movement, MovementKind, OccurredOn, Question, Rejection,

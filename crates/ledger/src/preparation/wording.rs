@@ -42,7 +42,12 @@ pub(super) fn describe_entry(entry: &PastEntry, movement: Option<&Movement>, goo
     let Some(movement) = movement else { return format!("{name} of {goods}") };
     let event = match movement.kind {
         MovementKind::Receive => "a receipt",
-        MovementKind::Issue | MovementKind::OverAllowance => "an issue",
+        MovementKind::Issue
+        | MovementKind::OverAllowance
+        | MovementKind::BlockedCard
+        | MovementKind::RecalledLot
+        | MovementKind::TargetShift
+        | MovementKind::Shortage => "an issue",
         MovementKind::LateIssue => "an issue on paper",
         MovementKind::TransferOut => "a shipment",
         MovementKind::TransferIn => "an arrival",

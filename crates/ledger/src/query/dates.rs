@@ -63,6 +63,7 @@ impl Ledger {
             | Entry::Admin(_)
             | Entry::Calendar { .. }
             | Entry::DateAbstention
+            | Entry::Acknowledgement { .. }
             | Entry::ElapsedDay { .. }
             | Entry::CorrectedCalendar { .. }
             | Entry::Boot { .. } => false,
@@ -70,7 +71,10 @@ impl Ledger {
     }
 
     fn get_issue(&self, depot: NodeIndex, sequence: u64) -> Option<Handover> {
-        self.state.get((depot, sequence)).filter(|record| !matches!(record, UndoRecord::LateIssue(_)))?.into_handover()
+        self.state
+            .get((depot, sequence))
+            .filter(|record| !matches!(record, UndoRecord::LateIssue(_) | UndoRecord::OfflineIssue { .. }))?
+            .into_handover()
     }
 
     /// Returns a lot that `depot`'s issue `sequence` took and that has expired by `date`, while that entry can be reversed.

@@ -59,7 +59,7 @@ pub struct HouseholdView {
     pub status: CardStatus,
     /// The number of people; 0 if the card may not collect.
     pub size: u8,
-    /// The depot that may replace the card.
+    /// The depot that may replace the card, and serves the household offline.
     #[schema(value_type = Option<u16>)]
     pub home_depot: Option<NodeIndex>,
     /// The card that replaced it.
@@ -76,6 +76,10 @@ pub struct HouseholdView {
     pub has_moved_members: bool,
     /// The card of the household that all its persons have joined.
     pub merged_into: Option<Card>,
+    /// The depots that may still serve its persons offline as they were before a change.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<u16>)]
+    pub awaited_depots: Vec<NodeIndex>,
 }
 
 impl Ledger {
@@ -144,6 +148,7 @@ impl Ledger {
             is_provisional: false,
             has_moved_members: false,
             merged_into: None,
+            awaited_depots: Vec::new(),
             allowances: Vec::new(),
         };
         let Some(id) = executor.find_card_id(card) else { return view };
@@ -162,6 +167,8 @@ impl Ledger {
         }
         (view.size, view.home_depot) = (household.get_size(), household.get_home_depot());
         view.home_depot_name = view.home_depot.map(|depot| self.catalog().get_depot_name(depot));
+        view.awaited_depots
+            .extend(executor.list_holds(household.first_card.unwrap_or(id)).iter().map(|(depot, _)| depot));
         if view.size == 0 {
             let merged_into = executor.find_merge_target(&household);
             let status = if merged_into.is_some() { CardStatus::Merged } else { CardStatus::Suspended };

@@ -6,6 +6,7 @@ mod depots;
 mod entitlements;
 mod households;
 mod messages;
+mod offline;
 mod proposals;
 mod register;
 mod stock_requests;
@@ -21,6 +22,7 @@ pub use self::{
     entitlements::{Entitlement, Entitlements},
     households::{AllowanceView, CardStatus, HouseholdView},
     messages::MessageView,
+    offline::OfflinePolicy,
     proposals::{DecidedProposal, PendingProposal},
     register::{ProvisionalView, RegisterRow},
     stock_requests::{FillView, StockRequestLineView, StockRequestView},

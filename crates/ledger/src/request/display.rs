@@ -126,6 +126,7 @@ impl EntryRequest {
                 Self { date: Some(date), ..Self::new(EntryKind::Calendar) }
             }
             Entry::DateAbstention | Entry::ElapsedDay { .. } => Self::new(EntryKind::Calendar),
+            Entry::Acknowledgement { .. } => Self::new(EntryKind::Acknowledgement),
             Entry::Boot { .. } => Self::new(EntryKind::Boot),
             Entry::Admin(fragment) if fragment.get_announced_rule_version().is_some() => Self::new(EntryKind::Boot),
             Entry::Admin(fragment) => Self { fragment: Some(fragment), ..Self::new(EntryKind::Admin) },

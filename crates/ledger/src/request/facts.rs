@@ -31,6 +31,7 @@ impl EntryRequest {
             receiver_end_sequence: (!self.ignore_later_counts && self.is_counted_by_receiver == Some(false))
                 .then_some(u64::MAX),
             counted_loads: Vec::new(),
+            offline_tag: self.offline_tag,
             supplier: trim_text(&self.supplier),
             reference: trim_text(&self.reference).filter(|_| self.kind == EntryKind::Receive),
             count: self
@@ -50,6 +51,8 @@ impl EntryRequest {
             },
             _ => Self {
                 occurred_on: facts.occurred_on,
+                is_offline: facts.offline_tag.is_some(),
+                offline_tag: facts.offline_tag,
                 is_counted,
                 ignore_later_counts: self.ignore_later_counts || facts.answers == Answers::IgnoreCounts,
                 supplier: facts.supplier,
@@ -77,6 +80,7 @@ impl EntryRequest {
             | EntryKind::Admin
             | EntryKind::Calendar
             | EntryKind::Boot
+            | EntryKind::Acknowledgement
             | EntryKind::Flag
             | EntryKind::RequestStock
             | EntryKind::Message

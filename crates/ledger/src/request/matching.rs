@@ -42,6 +42,7 @@ impl EntryRequest {
             is_counted_by_receiver: None,
             has_unbooked_documents: None,
             expected_lots: None,
+            is_offline: false,
             ..self.clone()
         };
         content.remove_general_answers();

@@ -89,7 +89,7 @@ impl EntryRequest {
 
     fn resolve_with(&self, catalog: &Catalog, find_card: FindCard) -> Result<EncodedEntry, RequestError> {
         // Each field that the kind uses is taken out of the copy, so that any field left in it is unexpected.
-        let mut remainder = Self { expected_lots: None, ..self.clone() };
+        let mut remainder = Self { expected_lots: None, is_offline: false, offline_tag: None, ..self.clone() };
         let entry = remainder.take_entry(catalog, find_card)?;
         remainder.remove_facts();
         if remainder != Self::new(self.kind) {
@@ -197,7 +197,9 @@ impl EntryRequest {
                 Entry::LotHold(LotHold { item, lot: take_field(&mut self.lot, kind, "lot")? })
             }
             EntryKind::Admin => Entry::Admin(take_field(&mut self.fragment, kind, "fragment")?),
-            EntryKind::Calendar | EntryKind::Boot => return Err(RequestError::SystemKind(kind)),
+            EntryKind::Calendar | EntryKind::Boot | EntryKind::Acknowledgement => {
+                return Err(RequestError::SystemKind(kind));
+            }
         })
     }
 

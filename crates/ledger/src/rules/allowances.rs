@@ -50,7 +50,9 @@ impl Executor<'_> {
         let mut last_collection: Option<Collection> = None;
         for usage in household.usages.iter().filter(|usage| usage.item == item && usage.quantity > 0) {
             let date = self.settings.correct_date(usage);
-            if date >= period.start {
+            if date >= self.allowance_end_date {
+                continue;
+            } else if date >= period.start {
                 used = used.saturating_add(usage.quantity);
             } else if date >= previous_start {
                 previously_used = previously_used.saturating_add(usage.quantity);
@@ -68,7 +70,9 @@ impl Executor<'_> {
             false => limit,
         };
         used = used.saturating_add(redated.min(previously_used.saturating_sub(previous_limit)));
-        Some(Allowance { limit, used, period, last_collection: last_collection.filter(|_| used > 0) })
+        let last_collection = last_collection.filter(|_| used > 0);
+        used = used.saturating_add(self.sum_due_overdraws(household, item, &period));
+        Some(Allowance { limit, used, period, last_collection })
     }
 
     /// Returns the household's limit in `previous_period`. Its size then is unknown, but the limit was at least what it

@@ -81,6 +81,7 @@ impl Executor<'_> {
         let correction = DateCorrection::SetBack { from: old_date, to: date, was_reported: false, is_undone: false };
         settings.date_corrections.push(correction);
         settings.retention_date = settings.retention_date.min(date);
+        self.record_set_back_notice(old_date);
         self.reschedule_dated_operations(date);
         self.drop_legacy_operations();
     }

@@ -39,9 +39,12 @@ impl Executor<'_> {
                 Some(UndoRecord::Reversed { reversed_by }) => {
                     return Err(Rejection::AlreadyReversed { sequence, reversed_by });
                 }
-                Some(UndoRecord::Issue(handover) | UndoRecord::LateIssue(handover) | UndoRecord::Basket(handover)) => {
-                    (Some(sequence), handover.card.map(|card| self.find_current_card(card)))
-                }
+                Some(
+                    UndoRecord::Issue(handover)
+                    | UndoRecord::LateIssue(handover)
+                    | UndoRecord::Basket(handover)
+                    | UndoRecord::OfflineIssue { handover, .. },
+                ) => (Some(sequence), handover.card.map(|card| self.find_current_card(card))),
                 _ => (Some(sequence), None),
             },
         };

@@ -115,6 +115,7 @@ impl Executor<'_> {
             let record = self.get_active_household(card)?;
             self.check_registered(card, record.as_ref())?;
             self.check_same_period(lines)?;
+            self.check_collection(card, record.as_ref().unwrap_or(&Household::create_unregistered(self.depot)), lines)?;
             first_card = Some(get_first_card(card, record.as_ref()));
             charges = self.charge_household(card, record, lines, None)?;
         }

@@ -24,6 +24,7 @@ mod lot_holds;
 mod lots;
 mod membership;
 mod messages;
+mod offline;
 mod operations;
 mod preview;
 mod proposal_prediction;
@@ -60,13 +61,14 @@ pub use self::{
     expected_lots::{ExpectedLot, UnexpectedExpiry},
     lot_holds::LotHold,
     messages::{MAX_DAILY_MESSAGES, MAX_MESSAGE_BYTES, Message},
+    offline::{CollectionPolicy, MAX_OFFLINE_DAYS},
     register_history::{EntryTime, HouseholdState, MemberMove, RegisterEntry, RegisterHistory},
     registration::{ChangeReference, HouseholdEntry, RegistrationPolicy},
     stock_requests::{MAX_REQUEST_LINES, StockRequest},
 };
 use crate::{
     Block, Catalog, Committee, Date, EncodedEntry, Entry, FIRST_RULE_VERSION, Genesis, Item, ItemIndex, Movement,
-    OperationResult, Outcome, Proposal, Rejection,
+    OccurredOn, OperationResult, Outcome, Proposal, Rejection,
     state::{
         CalendarRecord, ChangeId, Coordinators, Decision, DepotRecord, Globals, LinkKeyRecord, OfficerNames, Parcel,
         RuleVersion, Settings, State, Stock, Transaction, Trie,
@@ -127,6 +129,8 @@ pub(crate) struct Executor<'a> {
     replayed_proposals: Option<Vec<Proposal>>,
     /// The changes of members that officers have undone, for a [`RegisterHistory`].
     undone_changes: Vec<ChangeId>,
+    /// Allowances ignore the collections and changes from this date on. Only an offline issue sets it, to judge a past period.
+    allowance_end_date: Date,
 }
 
 /// Returns the state at height 0.
@@ -216,6 +220,7 @@ impl<'a> Executor<'a> {
             evicted_depots: NodeSet::new(),
             replayed_proposals: None,
             undone_changes: Vec::new(),
+            allowance_end_date: Date::MAX,
         }
     }
 
@@ -321,8 +326,14 @@ impl<'a> Executor<'a> {
         if entry.is_system() {
             self.record_system_entry();
         }
-        let document = Document::new(&entry, encoded_entry.get_facts());
-        self.execute_document(document, |executor| executor.execute_kind(entry, submitter_name))
+        let mut facts = encoded_entry.get_facts();
+        let execute_kind = |executor: &mut Self, entry| executor.execute_kind(entry, submitter_name);
+        let Some(tag) = facts.offline_tag else {
+            return self.execute_document(Document::new(&entry, facts), |executor| execute_kind(executor, entry));
+        };
+        // The goods have moved even if the depot's clock was ahead.
+        facts.occurred_on = facts.occurred_on.and_then(OccurredOn::to_date).map(|it| it.min(self.globals.date).into());
+        self.execute_document(Document::new(&entry, facts), |it| it.execute_offline_entry(entry, tag, execute_kind))
     }
 
     fn execute_kind(&mut self, entry: Entry, submitter_name: Option<String>) -> Result<(), Rejection> {
@@ -356,6 +367,10 @@ impl<'a> Executor<'a> {
             Entry::Reverse { sequence, .. } => self.execute_reverse(sequence),
             Entry::ReplaceCard { old_card, new_card } => self.execute_replace_card(old_card, new_card),
             Entry::Household(entry) => self.execute_household_entry(entry),
+            Entry::Acknowledgement { height } => {
+                self.execute_acknowledgement(height);
+                Ok(())
+            }
             Entry::Admin(fragment) => Ok(self.execute_fragment(fragment)?),
             Entry::Calendar { date } if self.has_released_rules() => {
                 self.record_legacy_date_report(self.depot, date);

@@ -53,6 +53,8 @@ impl Executor<'_> {
             &Operation::Update(Update::SetRegistration { is_enabled, daily_count, max_size }) => {
                 self.set_registration_policy(is_enabled, daily_count, max_size)?
             }
+            &Operation::Update(Update::SetCollection { policy }) => self.set_collection_policy(policy),
+            &Operation::Update(Update::SetOfflineCounter { is_enabled }) => self.set_offline_counter(is_enabled),
             Operation::Update(update) => match self.resolve_update(update)? {
                 Operation::RegisterHouseholds(registrations) => {
                     registrations.iter().try_for_each(|registration| self.apply_registration(registration))?

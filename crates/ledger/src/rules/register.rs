@@ -191,7 +191,7 @@ impl Executor<'_> {
         {
             self.transaction.delete::<MergedHousehold>(first_card);
         }
-        self.put_household(current_card, Household { status, ..household });
+        self.set_household_status(current_card, household, status);
     }
 
     /// Takes the household that holds or held `card` out of the register. It keeps its collections.
@@ -200,7 +200,7 @@ impl Executor<'_> {
             self.globals.registered_count -= 1;
             self.charge_card_quota();
             let status = HouseholdStatus::Unregistered { sponsor: self.depot };
-            self.put_household(card, Household { status, ..household });
+            self.set_household_status(card, household, status);
         }
     }
 
@@ -212,12 +212,13 @@ impl Executor<'_> {
     }
 
     pub(super) fn clear_home_depot(&mut self, card: Card) -> Result<(), AdminError> {
-        let (id, mut household) = self.find_household(card)?;
-        let HouseholdStatus::Registered { home_depot: home_depot @ Some(_), .. } = &mut household.status else {
+        let (id, household) = self.find_household(card)?;
+        let mut status = household.status;
+        let HouseholdStatus::Registered { home_depot: home_depot @ Some(_), .. } = &mut status else {
             return Err(AdminError::Invalid(format!("card {card} has no home depot")));
         };
         *home_depot = None;
-        self.put_household(id, household);
+        self.set_household_status(id, household, status);
         Ok(())
     }
 
@@ -237,6 +238,7 @@ impl Executor<'_> {
                     ),
                 }));
             };
+            self.delete_overdraws(&household, item);
             self.clear_usage(&mut household, item, allowance.period.start);
         }
         self.put_household(id, household);

@@ -76,6 +76,11 @@ impl Executor<'_> {
                 self.undo_handover(sequence, &handover, MovementKind::Issue)
             }
             UndoRecord::LateIssue(handover) => self.undo_handover(sequence, &handover, MovementKind::LateIssue),
+            UndoRecord::OfflineIssue { handover, shares } => {
+                shares.iter().rev().for_each(|share| self.refund_handover(sequence, share));
+                let card = handover.card.filter(|_| shares.is_empty());
+                self.undo_handover(sequence, &Handover { card, ..handover }, MovementKind::Issue)
+            }
             UndoRecord::WriteOff { item, parcels } => {
                 self.restore_stock(sequence, item, &parcels, MovementKind::WriteOff)
             }
@@ -104,8 +109,12 @@ impl Executor<'_> {
     }
 
     fn undo_handover(&mut self, sequence: u64, handover: &Handover, kind: MovementKind) -> Result<(), Rejection> {
-        let Handover { card, date, lines } = handover;
-        lines.iter().try_for_each(|line| self.restore_stock(sequence, line.item, &line.parcels, kind))?;
+        handover.lines.iter().try_for_each(|line| self.restore_stock(sequence, line.item, &line.parcels, kind))?;
+        self.refund_handover(sequence, handover);
+        Ok(())
+    }
+
+    fn refund_handover(&mut self, sequence: u64, Handover { card, date, lines }: &Handover) {
         if let Some((card, mut household)) = card.and_then(|card| self.find_former_holder(card)) {
             let was_served = self.is_served_today(&household);
             let first_card = household.first_card.unwrap_or(card);
@@ -113,7 +122,9 @@ impl Executor<'_> {
                 // A correction of the date must not charge a reversed collection again.
                 self.update_cleared_usages(first_card..=first_card, |it, cleared| it.refund_line(cleared, line, *date));
                 if !self.is_refunded(&household, sequence, line, *date) {
+                    let old_quantity = household.sum_usages();
                     self.refund_line(&mut household, line, *date);
+                    self.refund_overdraws(&household, line.item, *date, old_quantity - household.sum_usages());
                 }
             }
             if self.has_version_3_rules() && was_served && !self.is_served_today(&household) {
@@ -123,7 +134,6 @@ impl Executor<'_> {
             }
             self.put_household(card, household);
         }
-        Ok(())
     }
 
     fn put_undo_record(&mut self, sequence: u64, record: &UndoRecord) {

@@ -93,6 +93,8 @@ impl Executor<'_> {
             Operation::SetDepotName { depot, .. } => vec![Setting::DepotName(depot)],
             Operation::SetWeight { depot, .. } => vec![Setting::Weight(depot)],
             Operation::SetCoordinators { .. } => vec![Setting::Coordinators],
+            Operation::Update(Update::SetCollection { .. }) => vec![Setting::Collection],
+            Operation::Update(Update::SetOfflineCounter { .. }) => vec![Setting::OfflineCounter],
             Operation::Update(Update::SetRegistration { is_enabled, daily_count, max_size }) => select_named([
                 (is_enabled.is_some(), Setting::Registration),
                 (daily_count.is_some(), Setting::DailyRegistrations),
@@ -196,6 +198,8 @@ impl Executor<'_> {
                     max_size: (*setting == Setting::RegistrationSize).then_some(policy.max_size),
                 }
             }
+            Setting::Collection => Update::SetCollection { policy: self.get_offline_settings().collection },
+            Setting::OfflineCounter => Update::SetOfflineCounter { is_enabled: self.get_offline_settings().is_enabled },
             Setting::Recall(index, ref lot) => {
                 let is_recalled = self.transaction.get(index).is_some_and(|RecalledLots(lots)| lots.contains(lot));
                 let (item, lot) = (self.catalog.get_item(index)?.code.clone(), lot.clone());

@@ -176,11 +176,21 @@ impl Executor<'_> {
         }
     }
 
-    /// Removes the goods of a late issue: from the lots that were usable on `date`, and then from any.
-    pub(super) fn remove_issued_stock(&mut self, line: &Line, date: Date) -> Result<Vec<Parcel>, Rejection> {
-        let parcels = self.take_stock(line, MovementKind::LateIssue.into(), true, |executor, parcel| {
+    /// Removes goods that were handed over on `date`: from the lots that were usable then, and then from any.
+    pub(super) fn remove_given_stock(
+        &mut self,
+        line: &Line,
+        kind: MovementKind,
+        date: Date,
+    ) -> Result<Vec<Parcel>, Rejection> {
+        self.take_stock(line, kind.into(), true, |executor, parcel| {
             executor.check_usable_on(line.item, parcel, date).is_ok()
-        })?;
+        })
+    }
+
+    /// Removes the goods of a late issue.
+    pub(super) fn remove_issued_stock(&mut self, line: &Line, date: Date) -> Result<Vec<Parcel>, Rejection> {
+        let parcels = self.remove_given_stock(line, MovementKind::LateIssue, date)?;
         if self.has_frozen_rules() {
             if line.lot.is_none() {
                 self.check_lot_order(line.item, &parcels, date)?;

@@ -49,8 +49,18 @@ impl Executor<'_> {
         let mut is_changed = !charged_cards.is_empty();
         for card in charged_cards {
             if let Some(mut household) = self.get_household(card) {
-                let usages = household.usages.iter_mut().filter(|usage| self.is_usage_in_scope(scope, usage));
-                usages.for_each(|usage| usage.quantity = 0);
+                for index in 0..household.usages.len() {
+                    let usage = household.usages[index];
+                    if self.is_usage_in_scope(scope, &usage) {
+                        household.usages[index].quantity = 0;
+                        self.refund_overdraws(
+                            &household,
+                            usage.item,
+                            self.settings.correct_date(&usage),
+                            usage.quantity,
+                        );
+                    }
+                }
                 self.put_household(card, household);
             }
         }

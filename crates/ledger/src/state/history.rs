@@ -120,6 +120,8 @@ pub(crate) enum Setting {
     Registration,
     DailyRegistrations,
     RegistrationSize,
+    Collection,
+    OfflineCounter,
 }
 
 /// A setting with the operation that gives it a value, or `None` if it has none.

@@ -146,6 +146,10 @@ impl Household {
         Self { status: HouseholdStatus::Unregistered { sponsor }, usages: Vec::new(), first_card: None }
     }
 
+    pub fn sum_usages(&self) -> u64 {
+        self.usages.iter().fold(0, |sum, usage| sum.saturating_add(usage.quantity))
+    }
+
     pub fn is_registered(&self) -> bool {
         matches!(self.status, HouseholdStatus::Registered { .. })
     }

@@ -6,6 +6,7 @@ mod dates;
 mod history;
 mod household;
 mod last_counts;
+mod offline;
 mod records;
 mod registration;
 mod transaction;
@@ -24,6 +25,7 @@ pub(crate) use self::{
     history::*,
     household::*,
     last_counts::*,
+    offline::*,
     records::*,
     registration::*,
     transaction::Transaction,

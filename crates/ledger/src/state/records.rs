@@ -6,12 +6,13 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{
-    BundleRecord, CancelledArrivals, CardRecord, ChangeId, ChangeLink, ClearedUsages, Coordinators, CorrectedReport,
-    CountEffects, CountHistory, CountRulesStart, DailyChangeCount, DateHistory, DateJumps, DateRecord, Decision,
-    EmptiedLots, ExternalChanges, FormerActivity, ItemHistory, LastCounts, LastMove, LastRestart, LotHistory,
-    LotHistoryStart, MergedHousehold, NextChangeId, OfficerNames, PrecedingCount, ProvisionalChange, PublicationRecord,
-    PublishedBody, ReadinessReport, Reassignment, RecallDates, Record, RefundedRanges, ReplacementChange,
-    ReplacementOrigin, SettingValue, SettledChange, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
+    BookedTags, BundleRecord, CancelledArrivals, CardRecord, ChangeId, ChangeLink, ClearedUsages, Coordinators,
+    CorrectedReport, CountEffects, CountHistory, CountRulesStart, DailyChangeCount, DateHistory, DateJumps, DateRecord,
+    Decision, EmptiedLots, ExternalChanges, FormerActivity, HoldLink, HouseholdHold, ItemHistory, LastCounts, LastMove,
+    LastRestart, LotHistory, LotHistoryStart, MergedHousehold, MovedCharges, NextChangeId, OfficerNames, OfflineDepot,
+    OfflineSettings, Overdraws, PrecedingCount, ProvisionalChange, PublicationRecord, PublishedBody, ReadinessReport,
+    Reassignment, RecallDates, Record, RefundedRanges, ReplacementChange, ReplacementOrigin, SettingValue,
+    SettledChange, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -120,6 +121,13 @@ define_tables! {
     RequestRecord: (NodeIndex, u64),
     MessageRecord: (NodeIndex, u64),
     LotHolds: NodeIndex,
+    OfflineSettings: (),
+    OfflineDepot: NodeIndex,
+    HouseholdHold: (CardNumber, NodeIndex),
+    HoldLink: (NodeIndex, (u32, CardNumber)),
+    BookedTags: (NodeIndex, (u32, u16)),
+    Overdraws: CardNumber,
+    MovedCharges: ChangeId,
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.

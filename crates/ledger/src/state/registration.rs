@@ -15,6 +15,8 @@ pub(crate) struct MemberChange {
     pub depot: NodeIndex,
     /// The sequence number of its entry at that depot.
     pub sequence: u64,
+    /// The block that made the change.
+    pub height: u64,
     pub date: Date,
     /// The number of date corrections before the change.
     pub epoch: u32,

@@ -86,7 +86,9 @@ fn describe_refusal(shared: &Shared, view: &View, refusal: Refusal) -> Problem {
         Refusal::Request(_) | Refusal::NoRoomForSubmitter(..) | Refusal::Contradiction(_) => {
             Problem::unprocessable(refusal)
         }
-        Refusal::Forbidden(..) => Problem::new(StatusCode::FORBIDDEN, refusal),
+        Refusal::Offline(_) | Refusal::OfflineRejection(..) => Problem::unprocessable(refusal),
+        Refusal::Closed(_) | Refusal::OfflineQueueFull => Problem::new(StatusCode::CONFLICT, refusal),
+        Refusal::Forbidden(..) | Refusal::LateResend => Problem::new(StatusCode::FORBIDDEN, refusal),
         Refusal::OtherDepot { .. } | Refusal::OtherContent(_) => Problem::new(StatusCode::CONFLICT, refusal),
         Refusal::PreconditionFailed(_) => Problem::new(StatusCode::PRECONDITION_FAILED, refusal),
         Refusal::MayBeRetry(_) => {

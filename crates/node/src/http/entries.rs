@@ -105,7 +105,7 @@ impl WaitParameters {
     (status = 200, description = "The entry is committed, or its status is unknown", body = EntryReply),
     (status = 202, description = "The entry is on this node's disk", body = EntryReply),
     (status = 403, description = "The token's role may not submit this kind"),
-    (status = 409, description = "The id was used with other content, or is bound to another depot"),
+    (status = 409, description = "The id was used with other content, or is bound to another depot; or the offline counter is closed"),
     (status = 412, description = "The condition `previous_id` or `checked_id` does not hold"),
     (status = 422, description = "The entry is invalid, or the node needs the answer to a `question`"),
     (status = 428, description = "The node lost a disk, and needs `first_tried_height` to tell whether this is a retry"),

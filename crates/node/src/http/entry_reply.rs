@@ -1,8 +1,8 @@
 //! Describes a submission, with what it did and what reversed it.
 
 use slotledger_crypto::NodeIndex;
-use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict};
-use slotledger_ledger::{DepotStatus, EncodedEntry, EntryKind, EntryRequest, Ledger, Movement, MovementKind};
+use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, OfflineOutcome, ReversedBy, Verdict};
+use slotledger_ledger::{DepotStatus, EncodedEntry, Entry, EntryKind, EntryRequest, Ledger, Movement, MovementKind};
 use slotledger_replica::{Submission, SubmissionState};
 
 use super::reading::ReadSnapshot;
@@ -34,6 +34,7 @@ pub(super) fn create_reply(
         id,
         source: None,
         status: EntryStatus::Pending,
+        offline_outcome: None,
         is_provisional: false,
         equal_sequences: Vec::new(),
         verdict: Verdict::default(),
@@ -83,6 +84,9 @@ pub(super) fn describe_submission(
             (reply.height, reply.index) = (Some(position.height), Some(position.index as u64));
             reply.sequence = Some(position.sequence);
             if let Some(effects) = effects {
+                if let Entry::Reverse { sequence, .. } = submission.entry.decode().resolve_target(&effects.movements) {
+                    reply.entry.target_sequence = Some(sequence);
+                }
                 reply.verdict = reply.verdict.with_movements(&effects.movements, ledger.catalog());
                 (reply.date, reply.movements) =
                     (Some(effects.date), Some(describe_movements(effects.movements, ledger)));
@@ -111,6 +115,16 @@ pub(super) fn describe_submission(
                 reply.is_provisional = reason == KEY_REPLACEMENT_REASON;
             }
         }
+    }
+    if reply.entry.is_offline {
+        let is_issue = matches!(reply.entry.kind, EntryKind::Issue | EntryKind::Basket);
+        reply.offline_outcome = match reply.status {
+            EntryStatus::Pending => Some(if is_issue { OfflineOutcome::HandOver } else { OfflineOutcome::Stored }),
+            _ if reply.is_applied() || ledger.is_offline_entry_booked(depot, &submission.entry) => {
+                Some(OfflineOutcome::Booked)
+            }
+            _ => None,
+        };
     }
     Ok(reply)
 }
@@ -196,7 +210,7 @@ pub(super) fn describe_movements(movements: Vec<Movement>, ledger: &Ledger) -> V
     // A count adjustment with a counterparty is what a return takes from the stock of a departed receiver.
     let is_own =
         |movement: &Movement| movement.kind != MovementKind::CountAdjustment || movement.counterparty.is_none();
-    let changes = movements.into_iter().filter(|movement| movement.kind != MovementKind::OverAllowance).filter(is_own);
+    let changes = movements.into_iter().filter(|movement| !movement.kind.is_marker()).filter(is_own);
     changes.map(|movement| describe_movement(movement, ledger)).collect()
 }
 

@@ -12,6 +12,7 @@ mod extract;
 mod ledger;
 mod node;
 mod notes;
+mod offline_counter;
 mod openapi;
 mod overview;
 mod predictions;
@@ -43,6 +44,7 @@ use utoipa_axum::routes;
 pub(crate) use self::admission::read_clock;
 use self::auth::Authenticator;
 use self::extract::SharedState;
+pub(crate) use self::offline_counter::describe_offline_counter;
 use self::problem::Problem;
 #[cfg(test)]
 pub(crate) use self::search::search_entries;
@@ -86,6 +88,7 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(blocks::get_history))
         .routes(routes!(blocks::get_committee_changes))
         .routes(routes!(date::get_date, date::state_date))
+        .routes(routes!(offline_counter::get_offline_counter, offline_counter::update_offline_counter))
         .routes(routes!(node::get_genesis))
         .routes(routes!(node::get_status))
         .routes(routes!(node::get_session))

@@ -94,10 +94,8 @@ fn split_lots(lines: Vec<EntryRequest>, movements: &[Movement]) -> Vec<EntryRequ
         return lines;
     }
     let mut movements = movements.iter().filter(|movement| {
-        !matches!(
-            movement.kind,
-            MovementKind::TransitLoss | MovementKind::OverAllowance | MovementKind::CountAdjustment
-        )
+        !matches!(movement.kind, MovementKind::TransitLoss | MovementKind::CountAdjustment)
+            && !movement.kind.is_marker()
     });
     let mut parts = Vec::new();
     for line in lines {

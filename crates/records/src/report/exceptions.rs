@@ -43,6 +43,7 @@ pub enum ExceptionKind {
     HouseholdSplit,
     HouseholdMerge,
     LotHold,
+    OfflineIssue,
 }
 
 /// One exception, or one item and lot of it.
@@ -186,6 +187,9 @@ impl Classifier<'_> {
         let time = (entry.position.height, entry.position.index);
         let (mut detail, mut operation_card) = (None, None);
         let exception = match entry.entry {
+            Entry::Issue { .. } if entry.is_offline_issue() && entry.movements.iter().any(|it| it.kind.is_marker()) => {
+                OfflineIssue
+            }
             Entry::Issue { beneficiary, .. } => {
                 let Some(text) = self.describe_other_home(entry, beneficiary) else { return };
                 detail = Some(text);
@@ -225,6 +229,7 @@ impl Classifier<'_> {
             | Entry::Message(_)
             | Entry::Calendar { .. }
             | Entry::DateAbstention
+            | Entry::Acknowledgement { .. }
             | Entry::ElapsedDay { .. }
             | Entry::CorrectedCalendar { .. }
             | Entry::Boot { .. } => return,
@@ -245,11 +250,8 @@ impl Classifier<'_> {
             let amount = amount.map(|(item, change)| (item, if is_signed { change } else { change.abs() }));
             let is_undone_loss =
                 exception == Reversal && movement.is_some_and(|it| it.kind == MovementKind::TransitLoss);
-            let is_marker = |other: &Movement| {
-                other.kind == MovementKind::OverAllowance && movement.is_some_and(|it| it.item == other.item)
-            };
-            let excess = entry.movements.iter().any(is_marker).then_some("over the household's allowance");
-            let details = Vec::from_iter(excess.into_iter().chain(detail.as_deref()));
+            let markers = movement.into_iter().flat_map(|movement| describe_markers(entry, movement));
+            let details = Vec::from_iter(markers.chain(detail.as_deref()));
             rows.push(ExceptionRow {
                 exception,
                 position: entry.position,
@@ -317,8 +319,23 @@ fn is_shown(exception: ExceptionKind, movement: &Movement) -> bool {
     match exception {
         ExceptionKind::TransitLoss => movement.kind == MovementKind::TransitLoss,
         ExceptionKind::Return | ExceptionKind::Operation => movement.kind == MovementKind::TransferOut,
-        _ => movement.kind != MovementKind::OverAllowance,
+        ExceptionKind::OfflineIssue => movement.kind == MovementKind::Issue,
+        _ => !movement.kind.is_marker(),
     }
+}
+
+/// Returns what the markers of `entry` say about the goods of `movement`.
+fn describe_markers<'a>(entry: &CommittedEntry, movement: &Movement) -> Vec<&'a str> {
+    let texts = [
+        (MovementKind::OverAllowance, "over the household's allowance"),
+        (MovementKind::BlockedCard, "the card was suspended or unregistered"),
+        (MovementKind::RecalledLot, "the lot was recalled"),
+        (MovementKind::Shortage, "the stock lacked these goods, and was raised"),
+    ];
+    let is_about_goods =
+        |marker: &&Movement| marker.item == movement.item && (marker.lot.is_none() || marker.lot == movement.lot);
+    let has_marker = |kind| entry.movements.iter().filter(is_about_goods).any(|marker| marker.kind == kind);
+    texts.into_iter().filter_map(|(kind, text)| has_marker(kind).then_some(text)).collect()
 }
 
 fn describe_request(request: &EntryRequest) -> Option<String> {

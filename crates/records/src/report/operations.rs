@@ -83,7 +83,7 @@ impl History {
     /// Returns the household of the card `number` in the issue `entry`, as it was at the handover.
     pub fn get_household(&self, number: CardNumber, entry: &CommittedEntry) -> HouseholdState {
         let (time, handover_time) = ((entry.position.height, entry.position.index), self.get_handover_time(entry));
-        if !matches!(entry.entry, Entry::LateIssue { .. }) {
+        if !matches!(entry.entry, Entry::LateIssue { .. }) && !entry.is_offline_issue() {
             return self.register.get_holder(number, time);
         }
         // A household that was registered after the handover had that size all along.

@@ -164,19 +164,35 @@ impl CommittedEntry<'_> {
         EncodedEntry::from_bytes(self.bytes).unwrap_or_else(|_| EncodedEntry::boot(0))
     }
 
+    /// Returns whether the entry is an issue of the offline counter.
+    pub fn is_offline_issue(&self) -> bool {
+        matches!(self.entry, Entry::Issue { .. })
+            && self.get_stated_date().is_some()
+            && self.to_encoded().get_offline_tag().is_some()
+    }
+
     /// Returns whether a node generated the entry, and no client.
     pub fn is_generated(&self) -> bool {
         use Entry::*;
         matches!(
             self.entry,
-            Calendar { .. } | DateAbstention | ElapsedDay { .. } | CorrectedCalendar { .. } | Boot { .. }
+            Calendar { .. }
+                | DateAbstention
+                | ElapsedDay { .. }
+                | CorrectedCalendar { .. }
+                | Boot { .. }
+                | Acknowledgement { .. }
         )
     }
 
     /// Returns the entry with its names, and its submitter.
     pub fn describe(&self, ledger: &Ledger) -> (EntryRequest, Option<String>) {
         let entry = self.to_encoded();
-        (ledger.describe_entry(&entry), ledger.get_submitter(self.depot, &entry))
+        let mut request = ledger.describe_entry(&entry);
+        if let Entry::Reverse { sequence, .. } = self.entry {
+            request.target_sequence = Some(sequence);
+        }
+        (request, ledger.get_submitter(self.depot, &entry))
     }
 }
 
@@ -228,6 +244,7 @@ fn map_segment<T>(
             let movement_count = later_movements.iter().take_while(|movement| movement.entry_index == index).count();
             let movements;
             (movements, later_movements) = later_movements.split_at(movement_count);
+            let entry = entry.resolve_target(movements);
             let position = EntryPosition { date: segment.summary.date, height: block.height, index };
             let is_applied = applied_flags.get(index) == Some(&true);
             let get_sequence = &|| counter.borrow_mut().get_next_sequence(depot);

@@ -86,7 +86,8 @@ pub fn build_stock_card(
     let item = find_item(catalog, item_code)?;
     let is_on_card = |movement: &Movement| {
         (movement.depot, movement.item) == (depot, item)
-            && !matches!(movement.kind, MovementKind::TransitLoss | MovementKind::OverAllowance)
+            && movement.kind != MovementKind::TransitLoss
+            && !movement.kind.is_marker()
     };
     // Another depot's arrival can date a transfer of this one.
     let dates = MovementDates::read(&scanner, period.get_booking_indexes(archive), |it| it.item == item)?;

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use slotledger_ledger::{DepotHistory, EncodedEntry, PastEntry, PrepareError, QueuePreview};
+use slotledger_ledger::{DepotHistory, EncodedEntry, Ledger, PastEntry, PrepareError, QueuePreview};
 
 use super::attempt::{Context, Draft};
 use super::counted_ids;
@@ -24,18 +24,22 @@ pub(super) fn prepare_entry<S: Store>(
         Some(_) => &mut QueuePreview::new(ledger, depot),
         None => queue.get_preview(view, store).map_err(AdmissionError::Store)?,
     };
-    let entry = preview.prepare_entry(request, context).map_err(|error| match error {
-        PrepareError::Request(error) => error.into(),
-        PrepareError::Question(question) => Refusal::Question(question).into(),
-        PrepareError::Refused(rejection) => Refusal::Contradiction(rejection.describe(ledger.catalog())).into(),
-        PrepareError::History(error) => AdmissionError::Store(error),
-    })?;
+    let entry = preview.prepare_entry(request, context).map_err(|error| convert_error(error, ledger))?;
     let entry = ledger.attribute_entry(depot, &entry, submitted_by);
     if let Some(expected_lots) = &request.expected_lots {
         (preview.execute_entries().check_expected_lots(depot, &entry, expected_lots))
             .map_err(|error| Refusal::Contradiction(error.to_string()))?;
     }
     Ok(entry)
+}
+
+pub(super) fn convert_error<E>(error: PrepareError<E>, ledger: &Ledger) -> AdmissionError<E> {
+    match error {
+        PrepareError::Request(error) => error.into(),
+        PrepareError::Question(question) => Refusal::Question(question).into(),
+        PrepareError::Refused(rejection) => Refusal::Contradiction(rejection.describe(ledger.catalog())).into(),
+        PrepareError::History(error) => AdmissionError::Store(error),
+    }
 }
 
 /// The stored entries, followed by those of a series.

@@ -55,7 +55,8 @@ impl Replica {
     ) -> Result<Finding, S::Error> {
         let &RepetitionDraft { check, ref distinct_from, running_time } = repetition;
         let is_downtime_overnight = self.is_downtime_overnight.or(repetition.get_downtime_answer());
-        let queued = &self.queue.list_queued_submissions(store)?;
+        let mut queued = self.queue.list_queued_submissions(store)?;
+        queued.retain(|submission| !self.queue.is_withdrawn(submission));
         let queued_requests = queued.iter().map(|submission| view.ledger.describe_entry(&submission.entry));
         let replacements = queued_requests.filter(|request| request.kind == EntryKind::ReplaceCard);
         let pending_replacements = replacements.filter_map(|it| it.household.zip(it.new_card)).collect();
@@ -63,7 +64,7 @@ impl Replica {
             view,
             calendar: &self.calendar,
             clock,
-            queued,
+            queued: &queued,
             pending_replacements,
             check,
             distinct_from,

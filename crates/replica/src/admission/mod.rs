@@ -8,6 +8,7 @@ mod counted_ids;
 mod counts;
 mod duplicates;
 mod messages;
+mod offline;
 mod preconditions;
 mod retry;
 mod series;
@@ -23,6 +24,7 @@ use slotledger_ledger::{AfterSequence, EncodedEntry, EntryKind, Movement, Outcom
 use self::attempt::Context;
 pub use self::attempt::{Attempt, Draft, RepetitionDraft};
 pub use self::duplicates::Finding;
+pub use self::offline::MAX_OFFLINE_QUEUE_COUNT;
 pub use self::retry::Admitted;
 pub use self::series::Series;
 use crate::calendar::HostClock;
@@ -51,7 +53,7 @@ impl Replica {
             draft.check_permission()?;
         }
         // An old catalog could make a valid request look malformed.
-        if !view.is_recovered {
+        if !view.is_recovered && !draft.request.is_offline {
             return Err(StaleReason::NotRecovered.into());
         }
         if let Some(submission) = earlier_submission {
@@ -60,31 +62,41 @@ impl Replica {
         if let Some(bound_depot) = get_bound_depot(id).filter(|&bound_depot| bound_depot != depot) {
             return Err(Refusal::OtherDepot { id: id.clone(), bound_depot, depot }.into());
         }
-        let lost_try_height =
-            retry::find_lost_try(attempt, &self.item_history, view, store).map_err(AdmissionError::Store)?;
+        // The ledger books a tag once, and a second withdrawal finds no scan.
+        let request = &draft.request;
+        let is_idempotent = request.offline_tag.is_some() || request.is_offline && request.kind == EntryKind::Reverse;
+        let lost_try_height = match is_idempotent {
+            true => None,
+            false => retry::find_lost_try(attempt, &self.item_history, view, store).map_err(AdmissionError::Store)?,
+        };
         // A refusal of the preconditions or the content is true only if no earlier try can have been recorded.
         let may_be_retry = lost_try_height > *first_tried_height;
         let is_unknown = may_be_retry && first_tried_height.is_some();
-        let content = match ledger.resolve_request(&draft.request) {
+        match ledger.resolve_request(request) {
             Err(RequestError::UnknownItem(_) | RequestError::Quantity(_)) if is_unknown => {
                 return Ok(Admitted::Unknown(None));
             }
-            result => result?,
-        };
+            Err(error) if !is_idempotent => return Err(error.into()),
+            _ => {}
+        }
         match preconditions::check_preconditions(attempt, &mut self.queue, view, store) {
             // A stored `source` would claim that the entries before it are settled, so nothing is recorded.
             Err(AdmissionError::Refused(_)) if is_unknown => return Ok(Admitted::Unknown(None)),
             result => result?,
         }
-        // A question or a refusal from an outdated state could be wrong.
-        check_view(view)?;
+        // A question or a refusal from an outdated state could be wrong. The offline counter has its own conditions.
+        if !request.is_offline {
+            check_view(view)?;
+        }
         let entry = match lost_try_height.filter(|_| may_be_retry) {
-            Some(_) if is_unknown => ledger.attribute_entry(depot, &content, &draft.submitted_by),
+            Some(_) if is_unknown => {
+                ledger.attribute_entry(depot, &ledger.resolve_request(request)?, &draft.submitted_by)
+            }
             Some(height) => return Err(Refusal::MayBeRetry(height).into()),
             None => self.prepare_entry(&Context::new(view, store, clock), draft)?,
         };
         let created_unix_ms = draft.repetition.as_ref().map(|repetition| repetition.check.created_unix_ms);
-        let sequence = self.queue.get_preview(view, store).map_err(AdmissionError::Store)?.get_next_client_sequence();
+        let sequence = self.queue.get_next_client_sequence(view, store).map_err(AdmissionError::Store)?;
         let accepted_at = Some(AcceptedAt { sequence, date: ledger.date() });
         let new_submission = NewSubmission {
             id: Some(id.clone()),
@@ -111,7 +123,20 @@ impl Replica {
         draft: &Draft,
         clock: HostClock,
     ) -> Result<(Outcome, Vec<Movement>), AdmissionError<S::Error>> {
-        let entry = self.prepare_entry(&Context::new(view, store, clock), draft)?;
+        let entry = match self.prepare_entry(&Context::new(view, store, clock), draft) {
+            Err(AdmissionError::Refused(Refusal::OfflineRejection(rejection, _))) => {
+                return Ok((Outcome::Rejected(rejection), Vec::new()));
+            }
+            result => result?,
+        };
+        if draft.request.is_offline && draft.request.offline_tag.is_none() {
+            let date = self.get_offline_date(view, clock)?;
+            return Ok(self
+                .queue
+                .get_offline_preview(view, store, date)
+                .map_err(AdmissionError::Store)?
+                .predict_movements(&entry));
+        }
         let preview = self.queue.get_preview(view, store).map_err(AdmissionError::Store)?;
         Ok(preview.execute_entries().predict_movements(view.depot, &entry))
     }
@@ -163,8 +188,12 @@ impl Replica {
         draft: &Draft,
     ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
         let Context { view, depot, ledger, clock, .. } = *context;
+        if draft.request.is_offline || draft.request.offline_tag.is_some() {
+            return self.prepare_offline_entry(context, draft);
+        }
         let content = ledger.resolve_request(&draft.request)?;
         messages::check_message(context, &self.queue, &content)?;
+        self.check_resend_complete(context, &draft.request)?;
         let (draft, repetition_result) = match self.check_repetition(view, context.store, draft, clock) {
             // The question says that the entry would be recorded, which is false for a count that a later one supersedes.
             Err(error) if draft.request.kind == EntryKind::Count => (Cow::Borrowed(draft), Err(error)),

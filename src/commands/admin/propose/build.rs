@@ -87,6 +87,8 @@ pub fn build_operation(
                 None => Update::RegisterHouseholds { card, size, home_depot, is_existing, ends_suspension },
             })
         }
+        Change::SetCollection { policy } => Operation::Update(Update::SetCollection { policy }),
+        Change::SetOfflineCounter { is_enabled } => Operation::Update(Update::SetOfflineCounter { is_enabled }),
         Change::SetRegistration { is_enabled, daily_count, max_size } => {
             Operation::Update(Update::SetRegistration { is_enabled: Some(is_enabled), daily_count, max_size })
         }

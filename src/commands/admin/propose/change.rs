@@ -44,7 +44,7 @@ pub enum Change {
         card: Card,
         /// The number of persons; 0 suspends the card [default: unchanged]
         size: Option<u8>,
-        /// The only depot that may replace the card [default: unchanged]
+        /// The depot that replaces the card and serves the household offline [default: unchanged]
         #[arg(long, value_name = "DEPOT")]
         home_depot: Option<String>,
     },
@@ -58,6 +58,16 @@ pub enum Change {
         /// The most persons in a household that a supervisor registers [initially: 15]
         #[arg(long, value_name = "PERSONS")]
         max_size: Option<u8>,
+    },
+    /// Set where a household collects
+    SetCollection {
+        /// any_depot or home_depot
+        policy: slotledger_ledger::CollectionPolicy,
+    },
+    /// Set whether supervisors may open the offline counter while their node cannot commit
+    SetOfflineCounter {
+        #[arg(action = clap::ArgAction::Set)]
+        is_enabled: bool,
     },
     /// Make supervisors' registrations, splits and merges final
     #[command(alias = "confirm-household")]

@@ -90,7 +90,8 @@ impl Executor<'_> {
     fn compute_accounts(&self, household: &Household, item: ItemIndex, date: Date) -> BTreeMap<CardNumber, Account> {
         let mut accounts = BTreeMap::new();
         let Some((first_card, period)) = household.first_card.zip(self.get_period(item, date)) else { return accounts };
-        let changes = self.list_family_changes(first_card, period.start, false);
+        let mut changes = self.list_family_changes(first_card, period.start, false);
+        changes.retain(|_, change| self.get_change_date(change) < self.allowance_end_date);
         let changes = Vec::from_iter(changes.iter().filter_map(|(&id, change)| Some((id, change, change.departure?))));
         for card in changes.iter().flat_map(|(_, change, _)| change.iter_households()) {
             if accounts.contains_key(&card) {
@@ -106,7 +107,9 @@ impl Executor<'_> {
         let mut carried = BTreeMap::<ChangeId, u64>::new();
         for (id, change, departure) in changes {
             let Some(source) = accounts.get_mut(&departure.source) else { continue };
-            let undone_quantity = departure.undone_id.map(|id| carried.get(&id).copied().unwrap_or(0));
+            let undone_quantity = departure.undone_id.map(|id| {
+                self.get_moved_charge(id, item, period.start).saturating_add(carried.get(&id).copied().unwrap_or(0))
+            });
             let quantity = self.compute_carried(source, item, change, departure, undone_quantity);
             source.carried_out = source.carried_out.saturating_add(quantity);
             if let Some(target) = accounts.get_mut(&change.target) {
@@ -129,7 +132,7 @@ impl Executor<'_> {
     ) -> u64 {
         let later_usages = source.household.usages.iter().filter(|usage| {
             usage.item == item
-                && self.settings.correct_date(usage) >= source.own.period.start
+                && (source.own.period.start..self.allowance_end_date).contains(&self.settings.correct_date(usage))
                 && !self.precedes_change(usage, change)
         });
         let used = later_usages.fold(source.get_used(), |used, usage| used.saturating_sub(usage.quantity));

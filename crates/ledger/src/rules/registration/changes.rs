@@ -7,7 +7,7 @@ use crate::{
     rules::Executor,
     state::{
         ChangeId, ChangeLink, Departure, Household, HouseholdStatus, LastMove, MemberChange, MergedHousehold,
-        NextChangeId, ProvisionalChange, SettledChange,
+        MovedCharges, NextChangeId, ProvisionalChange, SettledChange,
     },
 };
 
@@ -46,6 +46,7 @@ impl Executor<'_> {
         let NextChangeId(id) = self.transaction.get(()).unwrap_or_default();
         self.transaction.put((), &NextChangeId(id + 1));
         self.charge_card_quota_of(change.depot);
+        self.hold_moved_members(id, change);
         for first_card in change.iter_households() {
             self.transaction.put(get_link_id(first_card, id), &ChangeLink);
             if change.departure.is_none() {
@@ -73,6 +74,7 @@ impl Executor<'_> {
     fn unlink_change(&mut self, id: ChangeId, change: &MemberChange) {
         change.iter_households().for_each(|card| self.transaction.delete::<ChangeLink>(get_link_id(card, id)));
         self.release_card_quota(change.depot);
+        self.transaction.delete::<MovedCharges>(id);
     }
 
     /// Deletes the oldest settled changes that no kept collection precedes, at most twice `entry_count`.
@@ -93,7 +95,7 @@ impl Executor<'_> {
     /// Returns the earliest date from which collections of any item are kept.
     pub(super) fn get_change_retention_start(&self) -> Date {
         let starts = (0..).zip(&self.catalog.items).map(|(index, _)| self.get_retention_start(index));
-        starts.min().unwrap_or_default()
+        starts.min().unwrap_or_default().subtract_days(self.get_offline_retention_days())
     }
 
     pub fn get_change_date(&self, change: &MemberChange) -> Date {
@@ -105,7 +107,7 @@ impl Executor<'_> {
     }
 
     /// Iterates in order over the stored changes of the household with `first_card`, and whether each is provisional.
-    pub(super) fn iter_changes(&self, first_card: CardNumber) -> impl Iterator<Item = (ChangeId, MemberChange, bool)> {
+    pub fn iter_changes(&self, first_card: CardNumber) -> impl Iterator<Item = (ChangeId, MemberChange, bool)> {
         let links = self.transaction.scan::<ChangeLink>((first_card, (0, 0))..=(first_card, (u16::MAX, u32::MAX)));
         links.filter_map(|((_, (high, low)), _)| {
             let id = ChangeId::from(high) << u32::BITS | ChangeId::from(low);
@@ -137,7 +139,7 @@ impl Executor<'_> {
 
     /// Returns the changes that connect households to the one with `first_card`: those from `start` on, and with
     /// `includes_provisional` the older provisional ones.
-    pub(super) fn list_family_changes(
+    pub(in crate::rules) fn list_family_changes(
         &self,
         first_card: CardNumber,
         start: Date,

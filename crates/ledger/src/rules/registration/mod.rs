@@ -70,8 +70,8 @@ impl Executor<'_> {
         };
         let (depot, date, epoch) = (self.depot, self.globals.date, self.settings.get_epoch());
         let departure = source.and_then(|card| self.remove_members(card, size, target));
-        let sequence = self.depot_record.next_sequence;
-        let change = MemberChange { depot, sequence, date, epoch, target, size, is_new_card, departure };
+        let (sequence, height) = (self.depot_record.next_sequence, self.height);
+        let change = MemberChange { depot, sequence, height, date, epoch, target, size, is_new_card, departure };
         let id = self.link_change(&change);
         self.transaction.put(id, &ProvisionalChange(change));
         if self.list_family_changes(target, self.get_change_retention_start(), true).len() > MAX_FAMILY_CHANGES {

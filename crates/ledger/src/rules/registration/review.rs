@@ -9,8 +9,8 @@ use crate::{
     AdminError, Card, CardNumber, Date, Rejection,
     rules::Executor,
     state::{
-        ChangeId, Departure, Household, HouseholdStatus, MemberChange, MergedHousehold, ProvisionalChange,
-        SettledChange, UndoRecord,
+        ChangeId, Departure, HouseholdStatus, MemberChange, MergedHousehold, ProvisionalChange, SettledChange,
+        UndoRecord,
     },
 };
 
@@ -183,6 +183,7 @@ impl Executor<'_> {
         if let Some(source) = change.get_source() {
             let departure = self.remove_members(change.target, size, source);
             let inverse = MemberChange {
+                height: self.height,
                 date: self.globals.date,
                 epoch: self.settings.get_epoch(),
                 target: source,
@@ -215,11 +216,15 @@ impl Executor<'_> {
         let Some((card, household)) = self.find_former_holder(change.target) else { return };
         self.transaction.delete::<MergedHousehold>(change.target);
         if is_suspended {
-            self.resize_household(card, household, 0);
+            let mut status = household.status;
+            if let HouseholdStatus::Registered { size, .. } = &mut status {
+                *size = 0;
+            }
+            self.set_household_status(card, household, status);
         } else if household.is_registered() {
             self.globals.registered_count -= 1;
             let status = HouseholdStatus::Unregistered { sponsor: change.depot };
-            self.put_household(card, Household { status, ..household });
+            self.set_household_status(card, household, status);
         }
     }
 }

@@ -57,6 +57,7 @@ pub fn list_search_keys(entry: &Entry) -> Vec<i64> {
         | Entry::DateAbstention
         | Entry::ElapsedDay { .. }
         | Entry::CorrectedCalendar { .. }
+        | Entry::Acknowledgement { .. }
         | Entry::Boot { .. } => return Vec::new(),
     };
     lines.iter().map(|line| get_item_key(line.item)).chain(cards.into_iter().map(get_card_key)).collect()

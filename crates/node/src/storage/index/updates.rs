@@ -26,10 +26,10 @@ pub fn index_commit(connection: &Connection, commit: &Commit) -> Result<(), Stor
     }
     for own in &commit.own_entries {
         let sequence = commit.sequences[own.index];
-        let entry = own.entry.decode();
-        insert_reversal(connection, &entry, &commit.outcomes[own.index], sequence, commit.header.height)?;
         let movements = commit.movements.iter().filter(|movement| movement.entry_index == own.index);
         let effects = Effects { date: commit.date, movements: movements.cloned().collect() };
+        let entry = own.entry.decode().resolve_target(&effects.movements);
+        insert_reversal(connection, &entry, &commit.outcomes[own.index], sequence, commit.header.height)?;
         if let Some(ticket) = own.ticket {
             insert_effects(connection, sequence, ticket, Some(effects))?;
             // The target may have committed after the submission.

@@ -1,0 +1,216 @@
+//! Decides what the offline counter may accept, from a committed state and the depot's queue, and turns it into an entry.
+
+use slotledger_crypto::NodeIndex;
+
+use super::{Acceptance, DepotHistory, PrepareError, QueuePreview};
+use crate::{
+    Beneficiary, Card, Date, EncodedEntry, Entry, EntryKind, EntryRequest, Ledger, Line, MovementKind, OccurredOn,
+    OfflineTag, Outcome, Rejection, RequestError, Withdrawal,
+    entry::{Answers, Facts},
+    state::ChangeId,
+};
+
+/// The state that a depot's offline counter serves from on one date.
+pub struct OfflinePreview {
+    committed_ledger: Ledger,
+    /// The queue after the committed state on that date.
+    queue: QueuePreview,
+    next_number: u16,
+    /// The queued issues that wait for a commit and are not withdrawn.
+    waiting_scans: Vec<WaitingScan>,
+    withdrawn_tickets: Vec<u64>,
+}
+
+struct WaitingScan {
+    ticket: u64,
+    /// Its sequence number if only the clients' entries commit before it.
+    sequence: u64,
+    card: crate::CardNumber,
+}
+
+/// Why the offline counter refuses a request that is well formed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OfflineRefusal {
+    /// The counter takes no such entry.
+    #[error(
+        "the offline counter takes only receipts, confirmations, issues that a household gets now, and withdrawals"
+    )]
+    UnsupportedEntry,
+    /// A scan of the household may still commit.
+    #[error("an earlier scan of card {0} still waits for the ledger; mark it as given or withdraw it")]
+    WaitingScan(Card),
+    /// The household may not be what the queue makes of it.
+    #[error("a change of the household of card {0} has not committed; it can collect once it has")]
+    PendingChange(Card),
+    /// The target of a withdrawal is no such scan.
+    #[error("target_id must name a household's issue that still waits for the ledger and is not withdrawn")]
+    NoWaitingScan,
+    /// The entry breaks a rule.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+}
+
+/// The entry to queue, or why there is none.
+pub type OfflineVerdict = Result<EncodedEntry, OfflineRefusal>;
+
+impl OfflinePreview {
+    /// Returns the empty queue of `depot` after `ledger`, on the depot's own `date`.
+    pub fn new(ledger: &Ledger, depot: NodeIndex, date: Date) -> Self {
+        let dated_ledger = ledger.replace_unhashed_state(ledger.create_executor().preview_date(date));
+        let queue = QueuePreview::new(&dated_ledger, depot);
+        Self {
+            committed_ledger: ledger.clone(),
+            queue,
+            next_number: 0,
+            waiting_scans: Vec::new(),
+            withdrawn_tickets: Vec::new(),
+        }
+    }
+
+    /// Returns the height of the committed ledger, and the date.
+    pub fn get_base(&self) -> (u64, Date) {
+        (self.committed_ledger.height(), self.queue.committed_ledger.date())
+    }
+
+    /// Returns the number of queued entries.
+    pub fn count_entries(&self) -> usize {
+        self.queue.entries.len()
+    }
+
+    /// See [`QueuePreview::get_next_client_sequence`].
+    pub fn get_next_client_sequence(&self) -> u64 {
+        self.queue.get_next_client_sequence()
+    }
+
+    /// Appends `entry`.
+    pub fn push_entry(&mut self, entry: EncodedEntry, acceptance: Acceptance) {
+        let (sequence, tag) = (self.queue.get_next_client_sequence(), entry.get_offline_tag());
+        if let Some(tag) = tag.filter(|tag| u64::from(tag.base_height) == self.committed_ledger.height()) {
+            self.next_number = self.next_number.max(tag.number.saturating_add(1));
+        }
+        match (entry.decode(), tag.map(|tag| tag.withdrawal)) {
+            (Entry::Issue { beneficiary: Beneficiary::Household(card), .. }, None)
+                if entry.get_occurred_on().is_none() =>
+            {
+                self.waiting_scans.push(WaitingScan { ticket: acceptance.ticket, sequence, card });
+            }
+            // Generated entries may have committed since the withdrawal, and have then raised the scan's number.
+            (Entry::Reverse { sequence, .. }, Some(Some(withdrawal))) => {
+                let sequence = self.committed_ledger.create_executor().shift_withdrawn_sequence(
+                    self.queue.depot,
+                    sequence,
+                    withdrawal,
+                );
+                let scans =
+                    self.waiting_scans.extract_if(.., |scan| (scan.sequence, scan.card) == (sequence, withdrawal.card));
+                self.withdrawn_tickets.extend(scans.map(|scan| scan.ticket));
+            }
+            _ => {}
+        }
+        self.queue.push_entry(entry, acceptance);
+    }
+
+    /// Returns the reversal of the waiting issue with `ticket`.
+    pub fn prepare_withdrawal(&self, ticket: u64) -> OfflineVerdict {
+        let scan = self.waiting_scans.iter().find(|scan| scan.ticket == ticket).ok_or(OfflineRefusal::NoWaitingScan)?;
+        let queue_index = scan.sequence - self.committed_ledger.get_next_sequence(self.queue.depot);
+        let queue_index = queue_index.try_into().map_err(|_| OfflineRefusal::NoWaitingScan)?;
+        let tag = OfflineTag { withdrawal: Some(Withdrawal { queue_index, card: scan.card }), ..self.create_tag() };
+        // The goods never left, so every count has included them.
+        let facts = Facts { answers: Answers::All(true), offline_tag: Some(tag), ..Facts::default() };
+        let entry = Entry::Reverse { sequence: scan.sequence, reason: None, ignores_later_counts: false };
+        Ok(entry.encode_with_facts(&facts).expect("a withdrawal is valid"))
+    }
+
+    /// Returns the entry for the new offline `request`, which is dated and names the lots that leave.
+    pub fn prepare_entry<H: DepotHistory + ?Sized>(
+        &mut self,
+        request: &EntryRequest,
+        history: &H,
+    ) -> Result<OfflineVerdict, PrepareError<H::Error>> {
+        let request = &EntryRequest { occurred_on: request.occurred_on.or(Some(OccurredOn::Now)), ..request.clone() };
+        let is_now = request.occurred_on == Some(OccurredOn::Now);
+        let is_supported = match request.kind {
+            EntryKind::Issue | EntryKind::Basket => is_now && request.household.is_some(),
+            EntryKind::Receive | EntryKind::Confirm => request.occurred_on != Some(OccurredOn::Unknown),
+            _ => false,
+        };
+        if !is_supported {
+            return Ok(Err(OfflineRefusal::UnsupportedEntry));
+        }
+        // A scheduled operation may yet be cancelled, so it must give no card or item its number.
+        self.committed_ledger.resolve_request(request)?;
+        let live_entry = self.queue.prepare_entry(request, history)?;
+        let (depot, (_, date), tag) = (self.queue.depot, self.get_base(), self.create_tag());
+        if let Some(Err(refusal)) = request.household.map(|card| self.check_household(card)) {
+            return Ok(Err(refusal));
+        }
+        let (outcome, movements) = self.queue.execute_entries().predict_movements(depot, &live_entry);
+        let (mut entry, mut facts) = (live_entry.decode(), Facts { offline_tag: Some(tag), ..live_entry.get_facts() });
+        if is_now {
+            (facts.occurred_on, facts.answers) = (Some(date.into()), Answers::IgnoreCounts);
+        }
+        match (&mut entry, outcome) {
+            // The sender may have booked the waybill since this node's last block.
+            (Entry::Confirm { .. } | Entry::ConfirmLines { .. }, _) => {}
+            (_, Outcome::Rejected(rejection)) => return Ok(Err(rejection.into())),
+            (Entry::Issue { lines, .. }, Outcome::Applied) => {
+                let movements = movements.into_iter().filter(|movement| movement.kind == MovementKind::Issue);
+                *lines = movements
+                    .map(|it| Line { item: it.item, quantity: it.quantity.unsigned_abs(), lot: it.lot })
+                    .collect();
+            }
+            _ => {}
+        }
+        Ok(Ok(entry.encode_with_facts(&facts).map_err(RequestError::from)?))
+    }
+
+    /// Returns the outcome and the movements that `entry` would have after the queue.
+    pub fn predict_movements(&mut self, entry: &EncodedEntry) -> (Outcome, Vec<crate::Movement>) {
+        let depot = self.queue.depot;
+        self.queue.execute_entries().predict_movements(depot, entry)
+    }
+
+    /// Refuses `card` while a scan of its household may still commit, under the date of that commit.
+    pub fn check_no_waiting_scan(&self, card: Option<Card>) -> Result<(), OfflineRefusal> {
+        let (Some(card), ledger) = (card, &self.committed_ledger) else { return Ok(()) };
+        let number = ledger.find_household_number(card, None);
+        let is_waiting = |scan: &WaitingScan| ledger.find_household_number(ledger.get_card(scan.card), None) == number;
+        if self.waiting_scans.iter().any(is_waiting) { Err(OfflineRefusal::WaitingScan(card)) } else { Ok(()) }
+    }
+
+    /// Returns whether a later entry of the queue withdraws the issue with `ticket`.
+    pub fn is_withdrawn(&self, ticket: u64) -> bool {
+        self.withdrawn_tickets.contains(&ticket)
+    }
+
+    /// Accepts only a home household that no queued entry and no scheduled operation changes.
+    fn check_household(&mut self, card: Card) -> Result<(), OfflineRefusal> {
+        let (depot, ledger) = (self.queue.depot, &self.committed_ledger);
+        let number = ledger.find_household_number(card, None);
+        self.check_no_waiting_scan(Some(card))?;
+        let describe_household = |ledger: &Ledger| {
+            let executor = ledger.create_executor();
+            let household = executor.find_card_id(card).and_then(|id| executor.get_household(id));
+            let changes = number.into_iter().flat_map(|number| executor.iter_changes(number));
+            (household.and_then(|it| it.get_home_depot()), Vec::<ChangeId>::from_iter(changes.map(|(id, ..)| id)))
+        };
+        let ((home_depot, changes), (next_home_depot, next_changes)) =
+            (describe_household(ledger), describe_household(self.queue.execute_entries()));
+        // The rules name the cause for a replaced card.
+        let is_replaced = self.queue.execute_entries().get_replacement(card).is_some();
+        match () {
+            _ if is_replaced => Ok(()),
+            _ if changes != next_changes || home_depot.is_none() && next_home_depot.is_some() => {
+                Err(OfflineRefusal::PendingChange(card))
+            }
+            _ if [home_depot, next_home_depot] != [Some(depot); 2] => Err(Rejection::NotHomeHousehold(card).into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn create_tag(&self) -> OfflineTag {
+        let base_height = self.committed_ledger.height().try_into().unwrap_or(u32::MAX);
+        OfflineTag { base_height, number: self.next_number, withdrawal: None }
+    }
+}

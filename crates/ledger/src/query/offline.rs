@@ -1,0 +1,59 @@
+//! The policies of the offline counter, and the acknowledgement that a depot owes.
+
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::NodeIndex;
+
+use crate::{Card, CollectionPolicy, Date, EncodedEntry, Entry, Ledger, MAX_OFFLINE_DAYS};
+
+/// What officers have decided about serving households without a commit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct OfflinePolicy {
+    /// Where a household collects.
+    pub collection: CollectionPolicy,
+    /// Whether supervisors may open the offline counter.
+    pub is_enabled: bool,
+}
+
+impl Ledger {
+    /// Returns the officers' policies.
+    pub fn get_offline_policy(&self) -> OfflinePolicy {
+        let settings = self.create_executor().get_offline_settings();
+        OfflinePolicy { collection: settings.collection, is_enabled: settings.is_enabled }
+    }
+
+    /// Returns the last date on which a node with this state may serve offline.
+    pub fn get_last_offline_date(&self) -> Date {
+        self.date().add_days(MAX_OFFLINE_DAYS)
+    }
+
+    /// Returns whether `depot` may have offline entries that are not committed, or accept more.
+    pub fn may_serve_offline(&self, depot: NodeIndex) -> bool {
+        self.create_executor().may_serve_offline(depot)
+    }
+
+    /// Returns whether `depot` may have served persons of the household of `card` offline.
+    pub fn is_served_offline_by(&self, card: Card, depot: NodeIndex) -> bool {
+        let executor = self.create_executor();
+        executor.find_card_id(card).is_some_and(|id| {
+            let (id, household) = executor.find_former_holder(id).map_or((id, None), |(id, it)| (id, Some(it)));
+            executor.is_served_offline_by(id, household.as_ref(), depot)
+        })
+    }
+
+    /// Returns whether `entry` is an offline entry of which `depot` has committed a copy that was applied.
+    pub fn is_offline_entry_booked(&self, depot: NodeIndex, entry: &EncodedEntry) -> bool {
+        entry.get_offline_tag().is_some_and(|tag| self.create_executor().is_tag_booked(depot, tag))
+    }
+
+    /// Returns the depots for whose acknowledgement a change waits.
+    pub fn list_unacknowledged_depots(&self) -> Vec<NodeIndex> {
+        let executor = self.create_executor();
+        self.committee().members().iter().filter(|&depot| executor.is_acknowledgement_due(depot)).collect()
+    }
+
+    /// Returns `depot`'s acknowledgement of this state, if a change waits for it. It must follow the depot's offline entries.
+    pub fn create_acknowledgement(&self, depot: NodeIndex) -> Option<EncodedEntry> {
+        let entry = Entry::Acknowledgement { height: self.height().try_into().ok()? };
+        self.create_executor().is_acknowledgement_due(depot).then(|| entry.encode().expect("every height is valid"))
+    }
+}

@@ -1,0 +1,148 @@
+//! Keeps other depots from serving the persons whom a depot may still serve offline.
+//!
+//! Persons pass to another depot in three ways: their household's home changes, they enter another household, or officers
+//! lift the policy. Each operation and entry that does so goes through one function of this file.
+
+use slotledger_crypto::NodeIndex;
+
+use super::{CollectionPolicy, MAX_OFFLINE_DAYS};
+use crate::{
+    CardNumber, Date, Line, Rejection,
+    rules::Executor,
+    state::{ChangeId, HoldLink, Household, HouseholdHold, HouseholdStatus, MemberChange, Notice, OfflineDepot},
+};
+
+impl Executor<'_> {
+    /// Stores `household` of `card` with the `status` that officers or an undoing give it.
+    pub(in crate::rules) fn set_household_status(
+        &mut self,
+        card: CardNumber,
+        household: Household,
+        status: HouseholdStatus,
+    ) {
+        let (old_size, old_home) = (household.get_size(), household.get_home_depot());
+        let household = Household { status, ..household };
+        let first_card = household.first_card.unwrap_or(card);
+        let removed_count = old_size.saturating_sub(household.get_size());
+        if let Some(depot) = old_home.filter(|_| removed_count > 0 || household.get_home_depot() != old_home)
+            && let Some(notice) = self.create_depot_notice(depot)
+        {
+            self.add_hold(first_card, depot, notice, None);
+        }
+        for (depot, hold) in self.list_holds(first_card).into_iter().filter(|_| removed_count > 0) {
+            let removed_count = hold.removed_count.saturating_add(removed_count);
+            self.transaction.put((first_card, depot), &HouseholdHold { removed_count, ..hold });
+        }
+        self.put_household(card, household);
+    }
+
+    /// Holds the target of `change` for every depot that may serve the persons in its source.
+    pub(in crate::rules) fn hold_moved_members(&mut self, id: ChangeId, change: &MemberChange) {
+        let Some(departure) = change.departure else { return };
+        let mut notices =
+            Vec::from_iter(self.list_holds(departure.source).into_iter().map(|(it, hold)| (it, hold.notice)));
+        let [source_home, target_home] = [departure.source, change.target]
+            .map(|card| self.find_former_holder(card).and_then(|(_, household)| household.get_home_depot()));
+        let other_home = source_home.filter(|_| source_home != target_home);
+        notices.extend(other_home.and_then(|depot| Some((depot, self.create_depot_notice(depot)?))));
+        let merge_id = (!change.is_new_card && departure.undone_id.is_none()).then_some(id);
+        for (depot, notice) in notices {
+            self.add_hold(change.target, depot, notice, merge_id);
+        }
+        for (depot, hold) in self.list_holds(departure.source) {
+            if hold.merge_id.is_some() && hold.merge_id == departure.undone_id {
+                self.delete_hold(departure.source, depot, hold.notice.height);
+            }
+        }
+    }
+
+    /// Rejects an issue of `lines` to `household` of `card` if only another depot may serve it.
+    pub(in crate::rules) fn check_collection(
+        &self,
+        card: CardNumber,
+        household: &Household,
+        lines: &[Line],
+    ) -> Result<(), Rejection> {
+        let (settings, other_home) =
+            (self.get_offline_settings(), household.get_home_depot().filter(|&it| it != self.depot));
+        let is_home_only = settings.collection == CollectionPolicy::HomeDepot;
+        if let Some(depot) = other_home.filter(|_| is_home_only) {
+            return Err(Rejection::AwayFromHome(depot));
+        }
+        if !is_home_only && settings.lifting.is_none() {
+            return Ok(());
+        }
+        let find_lifting = |depot| {
+            let lifting = self.get_offline_depot(depot).select_unacknowledged(settings.lifting)?;
+            Some(self.create_depot_notice(depot)?.date.min(self.add_set_back(depot, lifting.date)))
+        };
+        let holds = self.list_holds(household.first_card.unwrap_or(card)).into_iter();
+        let held_dates = holds.filter(|&(depot, _)| depot != self.depot).filter_map(|(depot, hold)| {
+            let date = self.add_set_back(depot, hold.notice.date);
+            Some((depot, if is_home_only { date } else { date.min(find_lifting(depot)?) }))
+        });
+        let lifted_date = other_home.and_then(|depot| Some((depot, find_lifting(depot)?)));
+        let Some((depot, date)) = held_dates.chain(lifted_date).max_by_key(|&(_, date)| date) else { return Ok(()) };
+        let limited_lines = lines.iter().filter(|line| self.has_limit(line.item));
+        let periods = limited_lines.filter_map(|line| self.get_period(line.item, date.add_days(MAX_OFFLINE_DAYS)));
+        match periods.map(|period| period.end).max().filter(|&end_date| end_date > self.globals.date) {
+            Some(end_date) => Err(Rejection::AwaitsAcknowledgement { depot, last_date: end_date.subtract_days(1) }),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns whether `depot` is the home of `household` of `card`, or may still take itself for that of any of its persons.
+    pub fn is_served_offline_by(&self, card: CardNumber, household: Option<&Household>, depot: NodeIndex) -> bool {
+        let first_card = household.and_then(|household| household.first_card).unwrap_or(card);
+        household.and_then(Household::get_home_depot) == Some(depot)
+            || self.transaction.get_size::<HouseholdHold>((first_card, depot)) > 0
+    }
+
+    pub fn list_holds(&self, first_card: CardNumber) -> Vec<(NodeIndex, HouseholdHold)> {
+        let holds = self.transaction.scan((first_card, 0)..=(first_card, NodeIndex::MAX));
+        holds.map(|((_, depot), hold)| (depot, hold)).collect()
+    }
+
+    /// Deletes the depot's holds up to `height`.
+    pub(super) fn release_holds(&mut self, height: u32) {
+        let links = self.transaction.scan::<HoldLink>((self.depot, (0, 0))..=(self.depot, (height, CardNumber::MAX)));
+        for ((depot, (height, first_card)), _) in Vec::from_iter(links) {
+            self.delete_hold(first_card, depot, height);
+        }
+    }
+
+    /// Returns the notice of a change in the executing block, unless `depot` is known not to serve offline.
+    fn create_depot_notice(&self, depot: NodeIndex) -> Option<Notice> {
+        let (settings, notice) = (self.get_offline_settings(), self.create_notice());
+        if settings.is_enabled {
+            return Some(notice);
+        }
+        let disabling = self.get_offline_depot(depot).select_unacknowledged(settings.disabling)?;
+        Some(Notice { date: self.add_set_back(depot, disabling.date), ..notice })
+    }
+
+    /// Returns `date`, or the later one that `depot` may have seen before a set-back.
+    fn add_set_back(&self, depot: NodeIndex, date: Date) -> Date {
+        let set_back = self.get_offline_depot(depot).select_unacknowledged(self.get_offline_settings().set_back);
+        set_back.map_or(date, |notice| notice.date.max(date))
+    }
+
+    fn add_hold(&mut self, first_card: CardNumber, depot: NodeIndex, notice: Notice, merge_id: Option<ChangeId>) {
+        let mut hold = HouseholdHold { notice, removed_count: 0, merge_id };
+        if let Some(old_hold) = self.transaction.get::<HouseholdHold>((first_card, depot)) {
+            self.delete_hold(first_card, depot, old_hold.notice.height);
+            let (height, date) = (notice.height.max(old_hold.notice.height), notice.date.max(old_hold.notice.date));
+            let merge_id = merge_id.filter(|_| merge_id == old_hold.merge_id);
+            hold = HouseholdHold { notice: Notice { height, date }, merge_id, ..old_hold };
+        }
+        self.transaction.put((first_card, depot), &hold);
+        self.transaction.put((depot, (hold.notice.height, first_card)), &HoldLink);
+        let record = self.get_offline_depot(depot);
+        self.transaction.put(depot, &OfflineDepot { hold_height: record.hold_height.max(notice.height), ..record });
+    }
+
+    fn delete_hold(&mut self, first_card: CardNumber, depot: NodeIndex, height: u32) {
+        self.transaction.delete::<HouseholdHold>((first_card, depot));
+        self.transaction.delete::<HoldLink>((depot, (height, first_card)));
+    }
+}

@@ -1,0 +1,77 @@
+//! The records of the offline counter. A household is named by its first card.
+
+use serde::{Deserialize, Serialize};
+
+use super::ChangeId;
+use crate::{CollectionPolicy, Date, ItemIndex};
+
+/// A change that a depot may not have received.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    /// The block that made it.
+    pub height: u32,
+    /// No earlier block has a later date.
+    pub date: Date,
+}
+
+/// The officers' policies, and those changes of them that every depot must acknowledge.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct OfflineSettings {
+    pub collection: CollectionPolicy,
+    pub is_enabled: bool,
+    /// The last change to [`CollectionPolicy::AnyDepot`].
+    pub lifting: Option<Notice>,
+    /// The last time that officers disabled the counter.
+    pub disabling: Option<Notice>,
+    /// The last set-back of the date, with the latest date that any set-back has left.
+    pub set_back: Option<Notice>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct OfflineDepot {
+    /// The depot has committed every offline entry that it accepted on a state below this height.
+    pub acknowledged_height: u32,
+    /// The greatest height of one of its [`HouseholdHold`]s.
+    pub hold_height: u32,
+    /// The number of its [`BookedTags`].
+    pub tag_group_count: u32,
+    /// The greatest [`BookedTags`] that was evicted.
+    pub evicted_tag_group: Option<(u32, u16)>,
+}
+
+/// Identified by a household and a depot, which may still serve persons of that household from an older state. The
+/// depot's acknowledgement deletes it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct HouseholdHold {
+    pub notice: Notice,
+    /// The number of persons by which officers have lowered the household's size meanwhile.
+    pub removed_count: u8,
+    /// The merge that is the only cause of the hold, and whose undoing thus ends it.
+    pub merge_id: Option<ChangeId>,
+}
+
+/// Identified by the depot, the height and the household of a [`HouseholdHold`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct HoldLink;
+
+/// Identified by a depot, a base height and a number divided by 64. Each bit is set once that tag's entry is booked.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct BookedTags(pub u64);
+
+/// What offline issues have given a household beyond its allowances.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Overdraws(pub Vec<Overdraw>);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Overdraw {
+    pub item: ItemIndex,
+    pub quantity: u64,
+    /// The first date of the period that was overdrawn.
+    pub period_start: Date,
+    /// The first date of the period against which it counts.
+    pub due_date: Date,
+}
+
+/// What offline issues have charged to the persons of the change with this number, by item and period's first date.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct MovedCharges(pub std::collections::BTreeMap<(ItemIndex, Date), u64>);

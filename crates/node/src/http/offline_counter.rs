@@ -1,0 +1,77 @@
+//! Opening and closing the offline counter, and the statement that ends the wait after a lost disk.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use slotledger_http_api::{OfflineCounter, OfflineCounterUpdate, Role};
+use slotledger_replica::ClosedReason;
+
+use super::admission::read_clock;
+use super::auth::Principal;
+use super::extract::{JsonObject, SharedState};
+use super::problem::Problem;
+use crate::shared::Shared;
+
+/// Get the state of the offline counter
+#[utoipa::path(get, path = "/v1/offline-counter", responses((status = 200, description = "The state", body = OfflineCounter)))]
+pub(super) async fn get_offline_counter(State(shared): SharedState) -> Json<OfflineCounter> {
+    Json(describe_offline_counter(&shared))
+}
+
+/// Open or close the offline counter, or state that every device has resent
+///
+/// The counter stays open across restarts, and closes by itself once the node commits again.
+#[utoipa::path(put, path = "/v1/offline-counter", request_body = OfflineCounterUpdate, responses(
+    (status = 200, description = "The state after the change", body = OfflineCounter),
+    (status = 403, description = "The token is not a supervisor's"),
+    (status = 409, description = "The counter cannot open, or no device can have resent yet"),
+))]
+pub(super) async fn update_offline_counter(
+    State(shared): SharedState,
+    Extension(principal): Extension<Principal>,
+    body: JsonObject,
+) -> Result<Json<OfflineCounter>, Problem> {
+    if principal.role < Role::Supervisor {
+        return Err(Problem::new(StatusCode::FORBIDDEN, "changing the offline counter requires a supervisor token"));
+    }
+    let OfflineCounterUpdate { is_open, has_every_device_resent } = body.parse_fields()?;
+    {
+        let (view, clock, mut replica) = (shared.view.borrow().clone(), read_clock(&shared), shared.replica.lock());
+        let old_state = replica.offline;
+        if has_every_device_resent {
+            let create_problem =
+                |reason| Problem::new(StatusCode::CONFLICT, format!("no device can have resent yet: {reason}"));
+            replica.confirm_resend(&view).map_err(create_problem)?;
+        }
+        match is_open {
+            Some(true) => replica.open_offline_counter(&view, clock).map_err(|reason| {
+                replica.offline = old_state;
+                Problem::new(StatusCode::CONFLICT, reason)
+            })?,
+            Some(false) => replica.offline.is_open = false,
+            None => {}
+        }
+    }
+    tracing::info!(?is_open, has_every_device_resent, supervisor = principal.name, "offline counter updated");
+    shared.store_offline_state().await.map_err(|error| {
+        let problem = Problem::unavailable(format!("the node is stopping: {error}"));
+        shared.failures.report_failure(error);
+        problem
+    })?;
+    Ok(Json(describe_offline_counter(&shared)))
+}
+
+pub(crate) fn describe_offline_counter(shared: &Shared) -> OfflineCounter {
+    let (view, clock, replica) = (shared.view.borrow().clone(), read_clock(shared), shared.replica.lock());
+    let (policy, closed_reason) = (view.ledger.get_offline_policy(), replica.get_offline_date(&view, clock).err());
+    OfflineCounter {
+        is_enabled: policy.is_enabled,
+        collection: policy.collection,
+        is_open: closed_reason.is_none(),
+        can_open: closed_reason == Some(ClosedReason::NotOpened),
+        closed_reason: closed_reason.map(|reason| reason.to_string()),
+        last_date: view.ledger.get_last_offline_date(),
+        awaits_resend: replica.is_resend_awaited(&view),
+        unacknowledged_depots: view.ledger.list_unacknowledged_depots(),
+    }
+}

@@ -1,0 +1,105 @@
+//! The file `node.offline`, which shows whether the data directory has every entry that this depot has accepted.
+//!
+//! It is beside the secret key, so it outlives the data directory. The vote record cannot take its role: a node that is cut
+//! off casts no vote, and its data directory may be rolled back within that outage.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{self, Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use slotledger_core_api::Ticket;
+use slotledger_crypto::{Digest, PublicKey};
+use slotledger_replica::OfflineState;
+
+const FORMAT_VERSION: u8 = 1;
+/// The record is overwritten within one sector. If it is torn nevertheless, it counts as missing.
+const RECORD_BYTES: usize = 64;
+
+/// The file cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {path}: {cause}; the node needs write access in the directory of secret_key_file")]
+pub struct OfflineRecordError {
+    path: PathBuf,
+    cause: io::Error,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Content {
+    version: u8,
+    /// The hash of the node's key and its ledger's id.
+    owner: Digest,
+    /// The highest ticket that the depot has given out while it may have served offline.
+    last_ticket: Ticket,
+    state: OfflineState,
+}
+
+pub(crate) struct OfflineRecord {
+    path: PathBuf,
+    content: Content,
+}
+
+impl OfflineRecord {
+    /// Reads the record, and requires a resend unless it shows that a data directory with `last_ticket` lacks nothing.
+    /// `is_copy` says whether the files beside the key were restored.
+    pub fn open(
+        secret_key_file: &Path,
+        (public_key, chain_id): (&PublicKey, Digest),
+        last_ticket: Ticket,
+        is_copy: bool,
+    ) -> Result<Self, OfflineRecordError> {
+        let owner = blake3::Hasher::new().update(&public_key.to_bytes()).update(&chain_id).finalize().into();
+        let state = OfflineState { is_open: false, awaits_resend: true };
+        let content = Content { version: FORMAT_VERSION, owner, last_ticket, state };
+        let mut record = Self { path: secret_key_file.with_extension("offline"), content };
+        let stored = record.run_with_file(|file| {
+            let mut bytes = [0; RECORD_BYTES];
+            let byte_count = file.read_at(&mut bytes, 0)?;
+            File::open(path::absolute(&record.path)?.with_file_name(""))?.sync_all()?;
+            Ok(decode_content(&bytes[..byte_count]))
+        })?;
+        match stored
+            .filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && it.last_ticket <= last_ticket && !is_copy)
+        {
+            Some(stored) => record.content = stored,
+            None => record.write_content(content)?,
+        }
+        Ok(record)
+    }
+
+    pub fn get_state(&self) -> OfflineState {
+        self.content.state
+    }
+
+    pub fn write_state(&mut self, state: OfflineState) -> Result<(), OfflineRecordError> {
+        self.write_content(Content { state, ..self.content })
+    }
+
+    /// Records `last_ticket`, whose submission is durable.
+    pub fn write_ticket(&mut self, last_ticket: Ticket) -> Result<(), OfflineRecordError> {
+        self.write_content(Content { last_ticket, ..self.content })
+    }
+
+    fn write_content(&mut self, content: Content) -> Result<(), OfflineRecordError> {
+        self.run_with_file(|file| {
+            let mut bytes = vec![0; RECORD_BYTES - size_of::<u32>()];
+            postcard::to_slice(&content, &mut bytes).map_err(io::Error::other)?;
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+            file.write_all_at(&bytes, 0)?;
+            file.sync_data()
+        })?;
+        self.content = content;
+        Ok(())
+    }
+
+    fn run_with_file<T>(&self, operation: impl FnOnce(&File) -> io::Result<T>) -> Result<T, OfflineRecordError> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&self.path);
+        file.and_then(|file| operation(&file)).map_err(|cause| OfflineRecordError { path: self.path.clone(), cause })
+    }
+}
+
+fn decode_content(bytes: &[u8]) -> Option<Content> {
+    let (content, checksum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(content).to_le_bytes() == *checksum).then(|| postcard::from_bytes(content).ok())?
+}

@@ -1,0 +1,93 @@
+//! Admits the entries of the offline counter, and their repeats after a lost disk.
+
+use slotledger_http_api::Role;
+use slotledger_ledger::{EncodedEntry, EntryKind, EntryRequest, OfflineTag, RequestError};
+
+use super::attempt::{Context, Draft};
+use super::counts;
+use crate::offline_counter::ClosedReason;
+use crate::queue::check_view;
+use crate::refusal::{AdmissionError, Refusal};
+use crate::replica::Replica;
+use crate::store::Store;
+
+/// The most entries that wait in the queue of an offline counter.
+pub const MAX_OFFLINE_QUEUE_COUNT: usize = 10_000;
+
+impl Replica {
+    /// Returns the entry for `draft`, which has `is_offline` or an `offline_tag`.
+    pub(super) fn prepare_offline_entry<S: Store>(
+        &mut self,
+        context: &Context<S>,
+        draft: &Draft,
+    ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
+        let Context { view, store, depot, ledger, clock, .. } = *context;
+        if context.series_entries.is_some() {
+            return Err(Refusal::Contradiction("a series takes no offline entry".into()).into());
+        }
+        if let Some(tag) = draft.request.offline_tag {
+            return self.prepare_resent_entry(context, draft, tag);
+        }
+        let date = self.get_offline_date(view, clock)?;
+        let preview = self.queue.get_offline_preview(view, store, date).map_err(AdmissionError::Store)?;
+        if preview.count_entries() >= MAX_OFFLINE_QUEUE_COUNT {
+            return Err(Refusal::OfflineQueueFull.into());
+        }
+        let verdict = if draft.request.kind == EntryKind::Reverse {
+            let target = self.queue.find_submission(view, store, get_target_id(&draft.request)?);
+            let ticket = target.map_err(AdmissionError::Store)?.map_or(0, |target| target.ticket);
+            self.queue.get_offline_preview(view, store, date).map_err(AdmissionError::Store)?.prepare_withdrawal(ticket)
+        } else {
+            // A waiting scan needs a decision, and not the question whether this one repeats it.
+            preview.check_no_waiting_scan(draft.request.household)?;
+            let draft = self.check_repetition(view, store, draft, clock)?;
+            let preview = self.queue.get_offline_preview(view, store, date).map_err(AdmissionError::Store)?;
+            preview.prepare_entry(&draft.request, context).map_err(|error| counts::convert_error(error, ledger))?
+        };
+        let entry = verdict.map_err(|refusal| Refusal::from_offline_refusal(refusal, ledger.catalog()))?;
+        Ok(ledger.attribute_entry(depot, &entry, &draft.submitted_by))
+    }
+
+    /// The ledger books a tag once, so the entry needs no check for a lost try.
+    fn prepare_resent_entry<S: Store>(
+        &mut self,
+        context: &Context<S>,
+        draft: &Draft,
+        tag: OfflineTag,
+    ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
+        check_view(context.view)?;
+        // No allowance limits the entry.
+        if !self.offline.awaits_resend && draft.role < Role::Supervisor {
+            return Err(Refusal::LateResend.into());
+        }
+        if u64::from(tag.base_height) >= context.ledger.height() {
+            return Err(
+                Refusal::Contradiction(format!("offline_tag {tag} is not from an earlier disk of this node")).into()
+            );
+        }
+        // A count may have seen the goods since the first try.
+        let request = EntryRequest { ignore_later_counts: false, ..draft.request.clone() };
+        counts::prepare_entry(context, &mut self.queue, &Draft { request, ..draft.clone() })
+    }
+
+    /// Refuses an issue to a household of which a device may hold a handover that this disk lacks.
+    pub(super) fn check_resend_complete<S>(
+        &self,
+        context: &Context<S>,
+        request: &EntryRequest,
+    ) -> Result<(), ClosedReason> {
+        let is_issue = matches!(request.kind, EntryKind::Issue | EntryKind::Basket);
+        let is_refused = is_issue
+            && self.is_resend_awaited(context.view)
+            && request.household.is_some_and(|card| context.ledger.is_served_offline_by(card, context.depot));
+        if is_refused { Err(ClosedReason::AwaitsResend) } else { Ok(()) }
+    }
+}
+
+fn get_target_id(request: &EntryRequest) -> Result<&str, RequestError> {
+    let target_id = request.target_id.as_deref().ok_or(RequestError::MissingField(request.kind, "target_id"))?;
+    let expected =
+        EntryRequest { is_offline: true, target_id: request.target_id.clone(), ..EntryRequest::new(request.kind) };
+    let create_error = || RequestError::UnexpectedField(request.kind, "other than target_id with is_offline".into());
+    (*request == expected).then_some(target_id).ok_or_else(create_error)
+}

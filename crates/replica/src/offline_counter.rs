@@ -1,0 +1,125 @@
+//! Whether this depot's offline counter is open, and when it may be. `docs/offline-counter.md` has the rules.
+
+use slotledger_core_api::{State, Status};
+use slotledger_ledger::{Date, EncodedEntry};
+
+use crate::calendar::HostClock;
+use crate::replica::Replica;
+use crate::view::{StaleReason, View};
+
+/// What supervisors have stated about the offline counter. A driver keeps it across restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct OfflineState {
+    /// Whether a supervisor has opened the counter since the node last committed.
+    pub is_open: bool,
+    /// Whether the disk may lack entries that this depot has accepted. Devices may then hold handovers that nothing else does.
+    pub awaits_resend: bool,
+}
+
+/// Why the offline counter serves nobody.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClosedReason {
+    /// The policy is off.
+    #[error("officers have not enabled the offline counter")]
+    Disabled,
+    /// Nobody has opened it.
+    #[error("the offline counter is closed; a supervisor can open it while the node cannot commit")]
+    NotOpened,
+    /// It is not needed.
+    #[error("the node commits entries, so the offline counter stays closed")]
+    Committing,
+    /// See [`OfflineState::awaits_resend`].
+    #[error(
+        "this node's disk or key is new or restored, so it may lack offline handovers; once it has caught up and every \
+         device has resent its entries, a supervisor must state that"
+    )]
+    AwaitsResend,
+    /// The state may lack blocks that the node has voted for.
+    #[error("this node's disk is new or restored, and it has not caught up since")]
+    DiskLost,
+    /// Nothing tells the date.
+    #[error("the depot has no source of the date; sign in on a device, or run `slotledger date set`")]
+    NoDate,
+    /// The depot's date is before this one.
+    #[error("the depot's date is before the ledger's, {0}; correct it")]
+    DateBehind(Date),
+    /// Other depots may serve its households after this date.
+    #[error("the node has had no block for so long that the offline counter ended on {0}")]
+    Expired(Date),
+    /// Another process has the key.
+    #[error("another node has started with this depot's key")]
+    Superseded,
+    /// The node's entries could never commit, or not be stored.
+    #[error(transparent)]
+    Stale(StaleReason),
+}
+
+/// The facts of the last review.
+#[derive(Default)]
+pub(crate) struct OfflineReview {
+    is_committing: bool,
+    is_disk_lost: bool,
+}
+
+impl Replica {
+    /// Opens the counter, if it could serve at `clock`.
+    pub fn open_offline_counter(&mut self, view: &View, clock: HostClock) -> Result<(), ClosedReason> {
+        self.check_offline_conditions(view, clock)?;
+        self.offline.is_open = true;
+        Ok(())
+    }
+
+    /// Records a supervisor's statement that every device has resent its offline entries. No device can have done so before
+    /// the node has caught up.
+    pub fn confirm_resend(&mut self, view: &View) -> Result<(), StaleReason> {
+        view.get_stale_reason().filter(|_| self.offline.awaits_resend).map_or(Ok(()), Err)?;
+        self.offline.awaits_resend = false;
+        Ok(())
+    }
+
+    /// Returns whether the depot serves no home household until [`Self::confirm_resend`].
+    pub fn is_resend_awaited(&self, view: &View) -> bool {
+        self.offline.awaits_resend && view.ledger.may_serve_offline(view.depot)
+    }
+
+    /// Returns the date under which the open counter serves at `clock`.
+    pub fn get_offline_date(&self, view: &View, clock: HostClock) -> Result<Date, ClosedReason> {
+        let date = self.check_offline_conditions(view, clock)?;
+        self.offline.is_open.then_some(date).ok_or(ClosedReason::NotOpened)
+    }
+
+    fn check_offline_conditions(&self, view: &View, clock: HostClock) -> Result<Date, ClosedReason> {
+        let (ledger, last_date) = (&view.ledger, view.ledger.get_last_offline_date());
+        let date = self.calendar.get_own_date(ledger, clock).map(|(date, _)| date);
+        let is_lasting = |reason: &_| !matches!(reason, StaleReason::NotRecovered | StaleReason::LinkKeyMissing);
+        Err(match (view.get_stale_reason().filter(is_lasting), date) {
+            (Some(reason), _) => ClosedReason::Stale(reason),
+            _ if self.offline.awaits_resend && !view.is_recovered => ClosedReason::DiskLost,
+            _ if !ledger.get_offline_policy().is_enabled => ClosedReason::Disabled,
+            _ if self.offline.awaits_resend => ClosedReason::AwaitsResend,
+            _ if self.offline_review.is_disk_lost => ClosedReason::DiskLost,
+            _ if view.is_superseded => ClosedReason::Superseded,
+            _ if self.offline_review.is_committing => ClosedReason::Committing,
+            (_, None) => ClosedReason::NoDate,
+            (_, Some(date)) if date < ledger.date() => ClosedReason::DateBehind(ledger.date()),
+            (_, Some(date)) if date > last_date => ClosedReason::Expired(last_date),
+            (_, Some(date)) => return Ok(date),
+        })
+    }
+
+    /// Closes the counter once the node commits, and ends a wait for devices that cannot hold anything.
+    pub(crate) fn review_offline_counter(&mut self, view: &View, status: &Status) {
+        let is_current = view.get_stale_reason().is_none();
+        let is_committing = is_current && status.state == State::Ready;
+        self.offline_review = OfflineReview { is_committing, is_disk_lost: status.is_disk_lost && !view.is_recovered };
+        self.offline.is_open &= !is_committing;
+        // A depot whose only entry is this boot's has never accepted one.
+        let is_first_boot = view.ledger.get_next_sequence(view.depot) <= 1;
+        self.offline.awaits_resend &= !is_current || !is_first_boot && view.ledger.may_serve_offline(view.depot);
+    }
+
+    /// Returns the acknowledgement that a change waits for. The queue keeps it behind every earlier offline entry.
+    pub(crate) fn poll_acknowledgement(&self, view: &View) -> Option<EncodedEntry> {
+        view.ledger.create_acknowledgement(view.depot).filter(|_| !self.offline.awaits_resend)
+    }
+}
