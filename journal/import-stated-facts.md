@@ -77,8 +77,10 @@ Three cases were documented as limits, and exited with 0 on a guess. Each now as
 | A correction after the answer `sheet` | That answer holds for one file. It used to be a promise to reverse before correcting, with an exception for the next morning. | 30 daily sheets without ids ask 0 times if each is imported on its day, and 29 times instead of once if on the next morning |
 | A second sheet that equals the first | A file without ids whose rows are all booked asks, unless its source is a log or it has only counts | A script that repeats such an import passes `--repeated` |
 
-The next morning cannot be spared: the sheet of the 9th and the sheet of the 8th with its date corrected are the same file. A file's modification time
-does not identify a repetition either, since a depot may import one file for each standard load. Ids end all three questions.
+The next morning cannot be spared: the sheet of the 9th and the sheet of the 8th with its date corrected are the same file. Ids end all three questions.
+
+The third question first met every repeated command, which broke the scripts that retry an import. It now spares a file whose inode has not changed since this machine
+imported it. A depot that imports one untouched file for each standard load reads "0 applied", as in every release, and must pass `--source-kind sheet`.
 
 The random histories no longer state `--source-kind correction` unasked for files without ids. Dropping it for files with ids too failed 4 of 500, where
 a correction kept no id. A question there would meet every new sheet with ids, so that case is a limit in the manual.

@@ -155,6 +155,20 @@ fn a_row_that_the_node_or_the_client_would_refuse_stops_the_whole_file() {
 }
 
 #[test]
+fn only_a_file_that_was_saved_again_may_be_an_equal_sheet() {
+    let cluster = TestCluster::start(4);
+    let content = "kind,item,quantity\nreceive,rice,50\n";
+    cluster.write_file("delivery.csv", content);
+    for expected in ["1 applied", "0 applied"] {
+        let output = expect_success(cluster.run_command_line(0, "import delivery.csv"));
+        assert!(output.starts_with(expected), "{output}");
+    }
+    cluster.write_file("delivery.csv", content);
+    expect_failure(cluster.run_command_line(0, "import delivery.csv"), "--repeated");
+    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 100_050);
+}
+
+#[test]
 fn one_machine_imports_equal_files_at_two_depots_after_one_answer() {
     let cluster = TestCluster::start(4);
     let date = cluster.get_client(0).get_status().unwrap().date;
@@ -163,12 +177,9 @@ fn one_machine_imports_equal_files_at_two_depots_after_one_answer() {
     for command_line in ["import ids.csv", "import dated.csv"] {
         expect_success(cluster.run_command_line(0, command_line));
         expect_failure(cluster.run_command_line(1, command_line), "book them here too: --separate-events");
-        for (depot, option, expected) in [
-            (1, " --separate-events", "1"),
-            (1, " --separate-events --repeated", "0"),
-            (1, " --repeated", "0"),
-            (0, " --repeated", "0"),
-        ] {
+        for (depot, option, expected) in
+            [(1, " --separate-events", "1"), (1, " --separate-events", "0"), (1, "", "0"), (0, "", "0")]
+        {
             let output = expect_success(cluster.run_command_line(depot, &format!("{command_line}{option}")));
             assert!(output.starts_with(&format!("{expected} applied")), "{output}");
         }
@@ -338,7 +349,7 @@ fn a_tally_row_is_compared_with_the_scan_of_another_card_of_its_household() {
         );
     }
     cluster.write_file("tally.csv", &format!("Date: {date}\nhousehold,rice\n901,10\n800,10\n1,10\n"));
-    for command_line in ["import tally.csv --matching-rows skip", "import tally.csv --repeated"] {
+    for command_line in ["import tally.csv --matching-rows skip", "import tally.csv"] {
         expect_success(cluster.run_command_line(0, command_line));
         assert_eq!(cluster.get_stock(0, 0, "rice", 0), 100_000 - 30);
     }

@@ -102,8 +102,7 @@ fn receive_and_distribute(valley: &Deployment, depot: usize) {
     let file_name = format!("{depot}/deliveries.csv");
     let summary = expect_success(valley.import_file(depot, CLERK, &file_name, &deliveries));
     assert!(summary.starts_with("5 applied, 0 imported earlier"), "{summary}");
-    // Without ids, only the clerk can tell a repetition from a second delivery of the same goods.
-    let summary = expect_success(valley.run_command(depot, CLERK, &format!("import {file_name} --repeated")));
+    let summary = expect_success(valley.run_command(depot, CLERK, &format!("import {file_name}")));
     assert!(summary.starts_with("0 applied, 5 imported earlier"), "{summary}");
     let baskets = COUNTER_HOUSEHOLDS.skip(depot).step_by(DEPOT_COUNT).map(|index| {
         let (card, size) = (get_card(index).to_lowercase(), get_size(index));

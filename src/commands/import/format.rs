@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -97,10 +98,13 @@ impl FormatArguments {
             ..other_options
         };
         let mut bytes = Vec::new();
-        let read_result =
-            File::open(path).and_then(|input| input.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes));
-        read_result.with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Spreadsheet { path, bytes, options })
+        let read_result = File::open(path).and_then(|input| {
+            (&input).take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+            input.metadata()
+        });
+        let metadata = read_result.with_context(|| format!("cannot read {}", path.display()))?;
+        let changed_unix_ms = (metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000) as u64;
+        Ok(Spreadsheet { path, bytes, options, changed_unix_ms })
     }
 }
 
@@ -108,6 +112,8 @@ pub(super) struct Spreadsheet<'a> {
     path: &'a Path,
     bytes: Vec<u8>,
     pub options: ImportOptions,
+    /// When this host last wrote, copied or renamed the file. Unlike the modification time, no copy preserves it.
+    pub changed_unix_ms: u64,
 }
 
 impl Spreadsheet<'_> {

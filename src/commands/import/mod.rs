@@ -202,6 +202,9 @@ impl Importer<'_> {
         let has_lost_ids = history.iter().flat_map(|history| &history.submissions).any(Submission::has_lost_id);
         let mut notes = directory.read_notes(has_lost_ids)?;
         let host_note_count = notes.len();
+        // A file that nobody has saved or copied since this host imported it is no second sheet.
+        let is_imported = notes.iter().any(|note| note.is_of_file(&identity) && note.unix_ms > file.changed_unix_ms);
+        let answers = &Answers { repeated: answers.repeated || is_imported, ..answers.clone() };
         notes.extend(read_node_notes(node)?);
         let mut open_question = None;
         match check_unread_parts(&unread_parts, &notes, answers) {

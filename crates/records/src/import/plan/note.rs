@@ -9,7 +9,7 @@ use super::{
     source::{RowSource, format_json},
     submission::Submission,
 };
-use crate::import::answers::SourceKind;
+use crate::import::{answers::SourceKind, map::identity::FileIdentity};
 
 /// The size of the changes in one part of a note. Escaped as a JSON string, the part fits the node's limit of 16 KiB.
 const MAX_PART_BYTES: usize = 6 << 10;
@@ -77,6 +77,11 @@ impl ImportNote {
     /// Returns the version of the file, as text that can be a part of a file's name.
     pub fn get_version(&self) -> &str {
         &self.source.file
+    }
+
+    /// Returns whether the imported file had the name and the cells of `file`.
+    pub fn is_of_file(&self, file: &FileIdentity) -> bool {
+        self.source.file == file.hash
     }
 
     /// Returns whether the note says anything that the sources of the submitted entries do not.
