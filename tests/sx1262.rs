@@ -57,9 +57,30 @@ fn cluster_commits_through_the_model_of_the_chip_also_after_a_power_cut() {
 }
 
 #[test]
+fn airtime_budget_is_in_the_status_and_a_power_cut_does_not_refill_it() {
+    const BOOT_BUDGET_US: u64 = 22_500_000;
+    let radio = RadioParameters { duty_limit_percent: 10, ..RadioParameters::DEFAULT };
+    let options = ClusterOptions { radio, ..ClusterOptions::new(PROGRAM.into(), 0.3, 1.0) };
+    let mut cluster = TestCluster::start_with(4, Catalog::create_sample(), &options);
+    let read_budget = |cluster: &TestCluster| {
+        wait_until("the status has a budget", || cluster.get_client(0).get_status().ok()?.core.airtime)
+    };
+    let budget = read_budget(&cluster);
+    assert_eq!((budget.limit_percent, budget.capacity_us), (10, 45_000_000));
+    assert!(budget.available_us > BOOT_BUDGET_US / 2, "{budget:?}");
+    cluster.kill_node(0).unwrap();
+    assert!(cluster.directory().get_node_directory(0).join("node.airtime").exists());
+    cluster.start_node(0).unwrap();
+    let budget = read_budget(&cluster);
+    assert!(budget.available_us < BOOT_BUDGET_US / 4, "{budget:?}");
+}
+
+#[test]
 fn node_and_self_test_refuse_a_radio_table_that_the_host_cannot_keep() {
     for command in ["node", "self-test"] {
-        let output = run_with_config(&[command], |config, _| config.radio = RadioParameters::DEFAULT);
+        let output = run_with_config(&[command], |config, _| {
+            config.radio = RadioParameters { duty_limit_percent: 10, ..RadioParameters::DEFAULT }
+        });
         expect_failure(output, "frame_gap_us is 0, but this host needs");
     }
     let report: Value =

@@ -41,6 +41,10 @@ fn print_status(status: &NodeStatus, lists_all_depots: bool) -> anyhow::Result<(
     print_line(format!("{} at height {}\n{}\n", status.state, status.height, status.explanation))?;
     let gaps =
         status.history_gaps.iter().map(|gap| ("history gap", format!("{} to {}", gap.first_height, gap.last_height)));
+    let airtime = status.core.airtime.iter().map(|airtime| {
+        let [available_s, capacity_s] = [airtime.available_us, airtime.capacity_us].map(|time_us| time_us / 1_000_000);
+        ("duty limit", format!("{}%, with {available_s} of {capacity_s} s in the budget", airtime.limit_percent))
+    });
     let rows = [
         ("depot", format!("{} ({})", status.depot, status.depot_name)),
         ("date", status.date.to_string()),
@@ -50,7 +54,7 @@ fn print_status(status: &NodeStatus, lists_all_depots: bool) -> anyhow::Result<(
         ("chain_id", status.chain_id.clone()),
         ("state_root", status.state_root.clone()),
     ];
-    print_table(rows.into_iter().chain(gaps).map(|(name, value)| [name.to_owned(), value]))?;
+    print_table(rows.into_iter().chain(airtime).chain(gaps).map(|(name, value)| [name.to_owned(), value]))?;
     let depots = Vec::from_iter(status.depots.iter().filter(|health| lists_all_depots || health.problem.is_some()));
     if depots.is_empty() {
         return Ok(());

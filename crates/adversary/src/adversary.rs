@@ -64,6 +64,7 @@ impl Adversary {
     fn attach_to(&mut self, node: &mut Node) {
         if !std::mem::replace(&mut self.is_attached, true) {
             self.strategy.lock().coalition.select_targets(node.ledger());
+            node.remove_duty_limit();
             node.set_policy(Box::new(HostilePolicy(Arc::downgrade(&self.strategy))));
         }
     }

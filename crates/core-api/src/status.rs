@@ -106,6 +106,8 @@ pub struct Status {
     pub voted_height: u64,
     /// What the node has observed of the other depots, in ascending order. One that was never heard may be absent.
     pub peers: Vec<PeerStatus>,
+    /// The airtime budget, if the band has a duty limit.
+    pub airtime: Option<AirtimeStatus>,
     /// Counters since the boot.
     pub counters: Counters,
 }
@@ -156,6 +158,17 @@ pub struct DownloadStatus {
     pub received_bytes: usize,
 }
 
+/// The airtime that a node may use under a duty limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct AirtimeStatus {
+    /// The share of any hour in which the node may transmit.
+    pub limit_percent: u8,
+    /// The airtime that it may use at once.
+    pub available_us: u64,
+    /// The greatest value of `available_us`.
+    pub capacity_us: u64,
+}
+
 /// Frame counters.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Counters {
@@ -171,4 +184,6 @@ pub struct Counters {
     pub unscheduled_frames: u64,
     /// Windows that the node left unused because it was woken too late.
     pub missed_windows: u64,
+    /// Frames that the node did not transmit because of its duty limit.
+    pub duty_limited_frames: u64,
 }

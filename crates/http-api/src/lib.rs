@@ -32,7 +32,7 @@ pub use problem::ProblemDocument;
 pub use repetitions::{DateJump, DistinctFrom, Downtime, RepetitionCheck};
 pub use session::{Role, Session};
 pub use status::{
-    CoordinatorHealth, CoreStatus, DepotCondition, DepotHealth, DownloadProgress, HistoryGap, Membership, NodeStatus,
-    RadioHealth,
+    AirtimeBudget, CoordinatorHealth, CoreStatus, DepotCondition, DepotHealth, DownloadProgress, HistoryGap,
+    Membership, NodeStatus, RadioHealth,
 };
 pub use stocktake::{Stocktake, StocktakeRow};

@@ -134,6 +134,8 @@ pub struct CoreStatus {
     pub coordinators: Vec<CoordinatorHealth>,
     /// The checkpoint that the node is downloading.
     pub download: Option<DownloadProgress>,
+    /// The airtime budget, if the node has a duty limit.
+    pub airtime: Option<AirtimeBudget>,
     /// Frame counters since the boot.
     pub counters: BTreeMap<String, u64>,
 }
@@ -149,6 +151,17 @@ pub struct CoordinatorHealth {
     /// The number of its recent terms in which this depot, or over a third of all, went without service. It is suspected
     /// unless that is 0. This is no proof.
     pub failed_term_count: u32,
+}
+
+/// The airtime that a node may use under a duty limit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AirtimeBudget {
+    /// The share of any hour in which the node may transmit.
+    pub limit_percent: u8,
+    /// The airtime that it may use at once. It rises by seven eighths of the limit.
+    pub available_us: u64,
+    /// The greatest value of `available_us`.
+    pub capacity_us: u64,
 }
 
 /// The health of the radio.

@@ -273,6 +273,7 @@
  * @property {boolean} is_jamming_suspected
  * @property {number[]} suspects
  * @property {{depot: number, is_online: boolean, failed_term_count: number}[]} coordinators
+ * @property {{limit_percent: number, available_us: number, capacity_us: number} | null} airtime
  * @property {Record<string, number>} counters
  * @property {{late_frame_count: number}} radio
  */

@@ -26,6 +26,16 @@ pub enum NodeError {
     /// The record of the offline counter cannot be read or written.
     #[error(transparent)]
     OfflineRecord(#[from] crate::OfflineRecordError),
+    /// The file that records a low airtime budget is unusable.
+    #[error(
+        "cannot update the airtime marker {path}: {cause}; the node needs write access in the directory of secret_key_file"
+    )]
+    AirtimeMarker {
+        /// The file.
+        path: std::path::PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
     /// The trusted committee cannot be read.
     #[error(transparent)]
     TrustedCommittee(#[from] crate::TrustedCommitteeError),

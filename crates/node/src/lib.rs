@@ -7,6 +7,7 @@
 //! An entry goes from `http::entries` through the replica and `driver` into the core, and its block comes back through
 //! `write_queue`, `persister` and `storage`.
 
+mod airtime_marker;
 mod block_store;
 mod clock_steps;
 mod commit_log;

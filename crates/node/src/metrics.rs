@@ -71,6 +71,10 @@ impl Metrics {
         for (name, help, value) in gauges {
             registry.register(name, help, ConstGauge::new(value));
         }
+        if let Some(airtime) = &core.airtime {
+            let available_s = ConstGauge::new(airtime.available_us as f64 / 1e6);
+            registry.register("airtime_available_seconds", "Airtime that the duty limit allows at once", available_s);
+        }
         for (name, &value) in &core.counters {
             registry.register(name, format!("The protocol's {name} since the boot"), ConstCounter::new(value));
         }

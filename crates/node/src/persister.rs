@@ -7,6 +7,7 @@ use slotledger_core_api::CertifiedState;
 use slotledger_ledger::CertifiedBlock;
 use slotledger_replica::{ChainStep, Gap, View, WriteBatch};
 
+use crate::airtime_marker::set_airtime_marker;
 use crate::commit_log::CommitLog;
 use crate::error::NodeError;
 use crate::shared::Shared;
@@ -74,6 +75,9 @@ impl Persister {
     /// Writes the vote files of `batch`, whose transaction is durable, and then tells the core.
     fn confirm_batch(&mut self, shared: &Shared, batch: &WriteBatch) -> Result<(), NodeError> {
         self.vote_files.write_batch(batch)?;
+        batch
+            .airtime_marker
+            .map_or(Ok(()), |is_present| set_airtime_marker(&shared.config.secret_key_file, is_present))?;
         batch.last_write_id.into_iter().for_each(|write_id| shared.driver.confirm_sync(write_id));
         Ok(())
     }

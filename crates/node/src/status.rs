@@ -97,6 +97,7 @@ fn describe_core(status: Status) -> CoreStatus {
         suspects: status.suspects.iter().collect(),
         coordinators: convert_through_json(status.coordinators),
         download: convert_through_json(status.download),
+        airtime: convert_through_json(status.airtime),
         counters: convert_through_json(status.counters),
     }
 }

@@ -359,7 +359,7 @@ fn run_with_marker<T>(directory: &Path, operation: impl FnOnce(&Path) -> io::Res
         .map_err(|cause| VoteRecordError::Marker { directory: directory.into(), cause })
 }
 
-fn sync_parent_directory(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 

@@ -18,6 +18,8 @@ pub struct RadioParameters {
     pub jitter_us: i64,
     /// The shortest time from the end of a radio's frame to the start of its next one. A closer frame is lost.
     pub frame_gap_us: i64,
+    /// The share of any hour in which one node may transmit. 100 means that the band has no limit.
+    pub duty_limit_percent: u8,
 }
 
 impl Default for RadioParameters {
@@ -28,12 +30,23 @@ impl Default for RadioParameters {
 
 impl RadioParameters {
     /// A typical sub-GHz FSK radio.
-    pub const DEFAULT: Self =
-        Self { bit_rate: 50_000, overhead_bytes: 11, turnaround_us: 200, jitter_us: 20, frame_gap_us: 0 };
+    pub const DEFAULT: Self = Self {
+        bit_rate: 50_000,
+        overhead_bytes: 11,
+        turnaround_us: 200,
+        jitter_us: 20,
+        frame_gap_us: 0,
+        duty_limit_percent: 100,
+    };
 
     /// Returns the duration of a frame that carries `payload_bytes`, rounded up.
     pub const fn get_airtime_us(&self, payload_bytes: usize) -> i64 {
         ((self.overhead_bytes + payload_bytes) as u64 * 8_000_000).div_ceil(self.bit_rate as u64) as i64
+    }
+
+    /// Returns whether the band limits a node's airtime.
+    pub const fn has_duty_limit(&self) -> bool {
+        self.duty_limit_percent < 100
     }
 
     /// Returns whether all values are those of [`Self::DEFAULT`].
@@ -47,7 +60,8 @@ impl RadioParameters {
         check_range("radio.overhead_bytes", self.overhead_bytes as f64, 0.0..=32.0)?;
         check_range("radio.turnaround_us", self.turnaround_us as f64, 0.0..=2_000.0)?;
         check_range("radio.jitter_us", self.jitter_us as f64, 0.0..=1_000.0)?;
-        check_range("radio.frame_gap_us", self.frame_gap_us as f64, 0.0..=3_000.0)
+        check_range("radio.frame_gap_us", self.frame_gap_us as f64, 0.0..=3_000.0)?;
+        check_range("radio.duty_limit_percent", self.duty_limit_percent.into(), 10.0..=100.0)
     }
 }
 

@@ -53,6 +53,8 @@ pub struct WriteBatch {
     pub voting_state: Option<Vec<u8>>,
     /// The latest vote record. It is no part of the transaction, and must be synced after it.
     pub vote_record: Option<Vec<u8>>,
+    /// Whether the airtime marker must exist, if that has changed. It is no part of the transaction.
+    pub airtime_marker: Option<bool>,
     /// The last of the core's writes that the batch covers.
     pub last_write_id: Option<WriteId>,
     /// Whether the node has passed its recovery point once the batch is durable.
@@ -68,6 +70,7 @@ impl WriteBatch {
         match write {
             Write::VotingState(bytes) => self.voting_state = Some(bytes),
             Write::VoteRecord(bytes) => self.vote_record = Some(bytes),
+            Write::AirtimeMarker(is_present) => self.airtime_marker = Some(is_present),
             Write::Commit(commit) => self.chain_steps.push(ChainStep::Commit(commit)),
             Write::Certificate(height, certificate) => self.certificates.push((height, *certificate)),
             Write::Checkpoint(state) => self.checkpoint = Some(state),
@@ -112,6 +115,7 @@ impl WriteBatch {
         self.ledger = later.ledger.or(self.ledger.take());
         self.voting_state = later.voting_state.or(self.voting_state.take());
         self.vote_record = later.vote_record.or(self.vote_record.take());
+        self.airtime_marker = later.airtime_marker.or(self.airtime_marker);
         self.last_write_id = later.last_write_id.or(self.last_write_id);
         self.is_recovered |= later.is_recovered;
         self.diverged_height = later.diverged_height.or(self.diverged_height);

@@ -182,6 +182,7 @@ define_tests! {
     survives_evict_proposals: EvictProposals,
     survives_raise_era: RaiseEra,
     survives_solicit_answers: SolicitAnswers,
+    survives_exhaust_airtime: ExhaustAirtime,
     survives_false_hops: FalseHops,
     survives_false_links: FalseLinks,
     survives_false_gateways: FalseGateways,

@@ -219,7 +219,8 @@ fn officers_replace_coordinators_that_commit_no_honest_entry() {
 /// A lone coordinator would transmit for over a tenth of the time.
 #[test]
 fn lone_coordinator_keeps_its_hourly_duty_cycle() {
-    let scenario = Scenario { coordinators: vec![0], ..create_coordinated_scenario(Vec::new(), 3_600) };
+    let radio = RadioParameters { duty_limit_percent: 10, ..RadioParameters::DEFAULT };
+    let scenario = Scenario { coordinators: vec![0], radio, ..create_coordinated_scenario(Vec::new(), 3_600) };
     let run = simulate(&scenario, &create_settings(1)).unwrap();
     let frames = run.record.frames.iter().filter(|frame| frame.sender == 0);
     let airtime_s = frames.map(|frame| frame.get_airtime_us(&scenario.radio)).sum::<i64>() / SECOND_US;

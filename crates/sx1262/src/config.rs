@@ -5,9 +5,18 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use slotledger_radio::{RadioParameters, RangeError, check_range};
 
-/// The `[radio]` table for a Raspberry Pi with a stock kernel.
-pub const RECOMMENDED_PARAMETERS: RadioParameters =
-    RadioParameters { turnaround_us: 1_000, jitter_us: 400, frame_gap_us: 700, ..RadioParameters::DEFAULT };
+/// The `[radio]` table for a Raspberry Pi with a stock kernel, in the default band.
+pub const RECOMMENDED_PARAMETERS: RadioParameters = RadioParameters {
+    turnaround_us: 1_000,
+    jitter_us: 400,
+    frame_gap_us: 700,
+    duty_limit_percent: EUROPEAN_DUTY_LIMIT_PERCENT,
+    ..RadioParameters::DEFAULT
+};
+
+/// No part of this European band permits a higher duty cycle without carrier sense.
+const EUROPEAN_BAND_HZ: std::ops::Range<u32> = 863_000_000..870_000_000;
+const EUROPEAN_DUTY_LIMIT_PERCENT: u8 = 10;
 
 /// The voltages that DIO3 can supply, by their code (section 13.3.6).
 const TCXO_VOLTAGES: [f64; 8] = [1.6, 1.7, 1.8, 2.2, 2.4, 2.7, 3.0, 3.3];
@@ -79,6 +88,13 @@ impl Sx1262Config {
     /// Checks that the chip supports these values and `parameters`.
     pub fn validate(&self, parameters: &RadioParameters) -> Result<(), String> {
         self.check_ranges(parameters).map_err(|error| error.to_string())?;
+        if EUROPEAN_BAND_HZ.contains(&self.frequency_hz) && parameters.duty_limit_percent > EUROPEAN_DUTY_LIMIT_PERCENT
+        {
+            return Err(format!(
+                "radio.duty_limit_percent is {}, expected {EUROPEAN_DUTY_LIMIT_PERCENT} with sx1262.frequency_hz {}",
+                parameters.duty_limit_percent, self.frequency_hz
+            ));
+        }
         let lines = [self.reset_line, self.busy_line, self.dio1_line];
         if lines[0] == lines[1] || lines[..2].contains(&lines[2]) {
             return Err(format!("sx1262.reset_line, busy_line and dio1_line are {lines:?}, expected three lines"));

@@ -274,6 +274,11 @@ fn invalid_setting_is_named() {
         (Sx1262Config { tcxo_voltage: Some(2.0), ..config.clone() }, PARAMETERS, "sx1262.tcxo_voltage is 2, expected"),
         (Sx1262Config { dio1_line: config.busy_line, ..config.clone() }, PARAMETERS, "expected three lines"),
         (config.clone(), RadioParameters { overhead_bytes: 5, ..PARAMETERS }, "overhead_bytes with an SX1262 is 5"),
+        (
+            config.clone(),
+            RadioParameters { duty_limit_percent: 11, ..PARAMETERS },
+            "duty_limit_percent is 11, expected 10",
+        ),
         (config, RadioParameters { bit_rate: 200_000, ..PARAMETERS }, "bit_rate with an SX1262 is 200000"),
     ] {
         let message = config.validate(&parameters).unwrap_err();

@@ -1,6 +1,5 @@
 //! This node's own part in the succession: its ticket, its bids, its rest and its absence (rules L2, L4 and L6).
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rand::Rng;
@@ -20,10 +19,6 @@ use crate::wire::{Bid, Claim, Draw};
 
 /// After a term, a node rests until the airtime of that term is this share of the time.
 const MAX_DUTY_PERCENT: i64 = 1;
-/// A coordinator leaves its turns unused after this airtime within an hour. With that term and its duties as a follower, it stays
-/// below the band's limit of 360 s.
-const MAX_HOURLY_AIRTIME_US: u64 = 300_000_000;
-const MINUTE_US: i64 = 60_000_000;
 
 /// What a node does in one slot of a vacancy.
 pub enum Action {
@@ -39,9 +34,8 @@ pub struct Candidacy {
     ticket: Option<(Draw, Option<Signature>)>,
     /// Until when this node leaves the lead to others, to limit its duty cycle.
     rest_end: LocalTime,
-    total_airtime_us: u64,
-    /// The node's total airtime at the start of each minute of the last hour.
-    airtime_samples: VecDeque<(LocalTime, u64)>,
+    /// Whether the airtime budget suffices for a term.
+    has_airtime: bool,
     absence: Absence,
     /// The last slot of a vacancy in which traffic kept the candidates from starting.
     traffic_slot: Slot,
@@ -55,8 +49,7 @@ impl Candidacy {
             index,
             ticket: None,
             rest_end: now,
-            total_airtime_us: 0,
-            airtime_samples: VecDeque::new(),
+            has_airtime: true,
             absence: Absence::None,
             traffic_slot: 0,
             backoff_end: 0,
@@ -85,20 +78,12 @@ impl Candidacy {
         now < self.rest_end
     }
 
-    /// Records the node's `total_airtime_us` since its boot.
-    pub fn record_airtime(&mut self, total_airtime_us: u64, now: LocalTime) {
-        self.total_airtime_us = total_airtime_us;
-        if self.airtime_samples.back().is_none_or(|&(time, _)| now - time >= MINUTE_US) {
-            self.airtime_samples.push_back((now, total_airtime_us));
-            self.airtime_samples.retain(|&(time, _)| now - time <= 61 * MINUTE_US);
-        }
+    pub fn has_airtime(&self) -> bool {
+        self.has_airtime
     }
 
-    /// Returns whether a further term would fit in the hourly duty cycle.
-    pub fn has_airtime(&self) -> bool {
-        self.airtime_samples
-            .front()
-            .is_none_or(|(_, airtime_us)| self.total_airtime_us - airtime_us < MAX_HOURLY_AIRTIME_US)
+    pub fn set_has_airtime(&mut self, has_airtime: bool) {
+        self.has_airtime = has_airtime;
     }
 
     /// Makes this node rest after a term with `airtime_us`, as long as enough others are left to lead meanwhile.

@@ -64,6 +64,8 @@ pub(crate) struct Leader {
     pub(super) idle_start: GridTime,
     /// The recent duration of a round, or 0 after an idle wait.
     pub(super) round_slots: Slot,
+    /// The end of the latest delay of rule U4.
+    pub(super) round_start: GridTime,
     /// The lowest pace of the term's leases.
     pub(super) min_pace: u16,
     /// The end of the lease before the current poll.
@@ -107,6 +109,7 @@ impl Leader {
             proposal_slot: None,
             idle_start: GridTime::default(),
             round_slots: claim.pace.into(),
+            round_start: GridTime::default(),
             min_pace: claim.pace,
             previous_lease_end: 0,
             airtime_us: 0,

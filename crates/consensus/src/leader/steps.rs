@@ -254,6 +254,9 @@ impl Leader {
             true if !has_motion => StepKind::Idle,
             _ => StepKind::Collect,
         };
+        if kind == StepKind::Idle || !self.is_polling && self.pass_count == 0 {
+            self.delay_round(context, &mut planner);
+        }
         self.pass_count += 1;
         if kind == StepKind::Idle {
             self.add_idle_wait(context, &mut planner);

@@ -11,6 +11,7 @@ use slotledger_state_sync::Downloader;
 
 use super::parity::CodedRound;
 use crate::active_plan::ActivePlan;
+use crate::airtime::AirtimeBudget;
 use crate::catch_up::change_proofs::{ProofReceiver, ProofServer};
 use crate::catch_up::divergence::{Divergence, ResultRequests};
 use crate::catch_up::network_height::NetworkHeight;
@@ -133,6 +134,8 @@ pub struct Node {
     pub(super) early_commit_hash: Option<Digest>,
     pub(super) result_requests: ResultRequests,
     pub(super) health: Health,
+    /// `None` without a duty limit.
+    pub(super) airtime: Option<AirtimeBudget>,
     pub(super) counters: Counters,
     pub(super) outbox: Outbox,
 }
@@ -210,6 +213,7 @@ impl Node {
             early_commit_hash: None,
             result_requests: ResultRequests::default(),
             health: Health::new(now),
+            airtime: AirtimeBudget::new(&radio, setup.has_airtime_marker, now),
             counters: Counters::default(),
             outbox: Outbox::default(),
         })
@@ -218,6 +222,11 @@ impl Node {
     /// Replaces the choices that this node makes as leader.
     pub fn set_policy(&mut self, policy: Box<dyn LeaderPolicy>) {
         self.policy = policy;
+    }
+
+    /// Lets a simulated hostile node transmit beyond the duty limit.
+    pub fn remove_duty_limit(&mut self) {
+        self.airtime = None;
     }
 
     /// Returns the link layer.

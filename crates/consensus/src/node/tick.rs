@@ -5,6 +5,7 @@ use slotledger_link::GridTime;
 
 use super::jobs::Computed;
 use super::state::{GridState, Node};
+use crate::airtime::AirtimeBudget;
 use crate::catch_up::change_proofs::{Proof, ProofFrame};
 use crate::catch_up::divergence::ResultRequests;
 use crate::election::candidacy::Action;
@@ -48,6 +49,7 @@ impl Node {
     /// Runs once per slot, one lead time before the slot starts.
     pub(super) fn handle_tick(&mut self) {
         self.detect_pause();
+        self.airtime.iter_mut().for_each(|budget| budget.update_level(self.now, &mut self.outbox));
         self.link.advance(self.now);
         self.follow_link();
         let Some(time) = self.link.to_grid(self.now) else {
@@ -107,7 +109,7 @@ impl Node {
     fn run_election(&mut self, slot: Slot) {
         self.grid.leadership.set_members(self.chain.ledger().committee().members());
         self.review_coordinators(slot);
-        self.candidacy.record_airtime(self.counters.transmitted_us, self.now);
+        self.candidacy.set_has_airtime(self.airtime.as_ref().is_none_or(AirtimeBudget::allows_term));
         self.grid.leadership.update(slot);
         let load_key = |height| self.chain.get_block(height).map(|block| compute_content_hash(&block.block));
         let key_height = get_key_height(self.chain.height(), self.chain.ledger().rule_version(), &self.options);

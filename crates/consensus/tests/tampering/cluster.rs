@@ -131,6 +131,7 @@ impl Cluster {
             ledger,
             block_store: Box::new(disk.clone()),
             has_founding_marker: disk.voting_state.is_none(),
+            has_airtime_marker: false,
             voting_state: disk.voting_state,
             vote_record: Some(disk.vote_record),
             is_vote_record_copy: false,

@@ -13,6 +13,16 @@ const RING_INTERVAL_MS = 200;
 const INITIAL_ROW_COUNT = 12;
 
 /**
+ * @param {Status["airtime"]} airtime
+ * @returns {string}
+ */
+function describeAirtime(airtime) {
+  if (!airtime) return "None";
+  const [availableS, capacityS] = [airtime.available_us, airtime.capacity_us].map((us) => Math.floor(us / 1e6));
+  return `${airtime.limit_percent}%, with ${availableS} of ${capacityS} s in the budget`;
+}
+
+/**
  * @param {string} label
  * @returns {{element: HTMLElement, update: (count: number, status: Status) => void}}
  */
@@ -86,6 +96,7 @@ function createTechnicalDetails(catalog) {
       ["Clock", status.is_clock_synchronized ? "Synchronized" : "Not synchronized"],
       ["Jamming", status.is_jamming_suspected ? "Suspected" : "Not suspected"],
       ["Late frames", formatDecimal(status.radio.late_frame_count)],
+      ["Duty limit", describeAirtime(status.airtime)],
       ...counterFacts,
     ]);
   }

@@ -1,6 +1,6 @@
 //! Checks on the frame log that the medium and the faults were as harsh as the scenario states.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use slotledger_medium::Topology;
 
@@ -12,6 +12,7 @@ const MAX_PAYLOAD_BYTES: usize = 255;
 const LOSS_TOLERANCE: f64 = 0.02;
 /// A fault may take this long to act on a real process.
 const FAULT_DELAY_US: i64 = SECOND_US;
+const HOUR_US: i64 = 3_600 * SECOND_US;
 const MIN_BABBLE_RATIO: f64 = 0.8;
 const MIN_SPAM_PER_S: f64 = 0.25;
 const CAUSALITY_SAMPLE_STEP: usize = 20;
@@ -56,6 +57,34 @@ impl<'a> Checker<'a> {
         let loss = self.scenario.medium.loss;
         require!(self, !frames.is_empty(), "frames.csv is empty");
         require!(self, ratio <= 1.0 - loss + LOSS_TOLERANCE, "delivery ratio {ratio:.3} is too high for loss {loss}");
+    }
+
+    /// No honest node transmits for more than `duty_limit_percent` of any hour.
+    pub(super) fn check_duty_limit(&mut self) {
+        let radio = self.scenario.radio;
+        if !radio.has_duty_limit() {
+            return;
+        }
+        // For each sender, its frames that overlap the last hour, their airtime, and the maximum of that.
+        let mut windows = BTreeMap::<NodeIndex, (VecDeque<&FrameRow>, i64, i64)>::new();
+        for frame in self.get_sorted_frames().into_iter().filter(|frame| !self.hostile_nodes.contains(&frame.sender)) {
+            let (frames, airtime_us, max_airtime_us) = windows.entry(frame.sender).or_default();
+            frames.push_back(frame);
+            *airtime_us += frame.get_airtime_us(&radio);
+            while frames[0].start_us + frames[0].get_airtime_us(&radio) <= frame.start_us - HOUR_US {
+                *airtime_us -= frames.pop_front().map_or(0, |frame| frame.get_airtime_us(&radio));
+            }
+            *max_airtime_us = (*max_airtime_us).max(*airtime_us);
+        }
+        for (node, (_, _, max_airtime_us)) in windows {
+            require!(
+                self,
+                max_airtime_us <= HOUR_US * i64::from(radio.duty_limit_percent) / 100,
+                "node {node} transmitted for {} s of one hour, above duty_limit_percent {}",
+                to_seconds(max_airtime_us),
+                radio.duty_limit_percent
+            );
+        }
     }
 
     /// On a sample of entries, the depot and a quorum were heard between submission and commit.

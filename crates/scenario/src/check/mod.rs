@@ -13,6 +13,7 @@ use crate::{FaultNodes, NodeIndex, RunRecord, Scenario};
 pub fn check_record(scenario: &Scenario, record: &RunRecord) -> Vec<String> {
     let mut checker = run_ledger_checks(scenario, record);
     checker.check_medium();
+    checker.check_duty_limit();
     checker.check_causality();
     checker.check_faults();
     checker.failures

@@ -94,6 +94,7 @@ impl Host {
     fn store_batch(&mut self, world: &mut World, batch: &WriteBatch) -> Result<(), String> {
         let Some(process) = &mut self.process else { return Ok(()) };
         batch.write_to(&mut self.disk, &mut process.stored_committee)?;
+        self.has_airtime_marker = batch.airtime_marker.unwrap_or(self.has_airtime_marker);
         self.is_vote_record_copy &= batch.vote_record.is_none();
         self.vote_record = batch.vote_record.clone().or(self.vote_record.take());
         for step in &batch.chain_steps {

@@ -175,6 +175,7 @@ impl Node {
             awaited_depots: self.mempool.recovery().list_awaited_depots(self.chain.ledger()),
             voted_height: self.vote_log.get_voted_height(),
             peers: self.list_peer_statuses(now),
+            airtime: self.airtime.as_ref().map(|budget| budget.get_status()),
             counters: self.counters,
         }
     }

@@ -119,6 +119,7 @@ fn boot_node(
         vote_record: disk.vote_record.clone(),
         is_vote_record_copy: disk.is_vote_record_copy,
         has_founding_marker: disk.has_founding_marker,
+        has_airtime_marker: false,
         pending_entries: Vec::new(),
         is_last_sender: false,
         download: Vec::new(),
