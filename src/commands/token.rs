@@ -3,8 +3,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use slotledger_ceremony::{add_token, revoke_token};
-use slotledger_node::{Config, Role};
+use slotledger_node::{Config, Role, add_token, revoke_token};
 
 use crate::output::{print_json, print_line, print_table};
 
@@ -70,7 +69,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             print_table([["name", "role"].map(String::from)].into_iter().chain(rows))
         }
         Action::Revoke { name } => {
-            revoke_token(&config_path, &name)?;
+            revoke_token(&config_path, &name, false)?;
             if json {
                 print_json(&json!({"revoked": name}))
             } else {

@@ -121,7 +121,13 @@ async function createHistory() {
     sender.commitEntry({ kind: "transfer", item: "oil", quantity: 240_000, counterparty: 0 }),
     sender.commitEntry({ kind: "transfer", lines, counterparty: 0, reference: "TRK-07/114" }),
     node.commitEntry({ kind: "transfer", item: "rice", quantity: 2500, counterparty: 3 }),
-    node.commitEntry({ kind: "count", item: "diesel", quantity: 19_960, reason_code: "missing" }),
+    node.commitEntry({
+      kind: "count",
+      item: "diesel",
+      quantity: 19_960,
+      reason_code: "missing",
+      has_unbooked_documents: false,
+    }),
     node.commitEntry({ kind: "flag", household: REFUSED_CARD }),
   ]);
   await node.commitEntry({

@@ -30,7 +30,7 @@ pub use overview::{DepotSupply, ExpiringLot, ItemSupply, ItemTotal, OldWaybill, 
 pub use predictions::{MAX_SERIES_BYTES, MAX_SERIES_LENGTH, Prediction, Predictions};
 pub use problem::ProblemDocument;
 pub use repetitions::{DateJump, DistinctFrom, Downtime, RepetitionCheck};
-pub use session::{Role, Session};
+pub use session::{NewToken, Role, Session, TokenHolder, TokenHolders};
 pub use status::{
     AirtimeBudget, CoordinatorHealth, CoreStatus, DepotCondition, DepotHealth, DownloadProgress, HistoryGap,
     Membership, NodeStatus, RadioHealth,

@@ -43,3 +43,31 @@ pub struct Session {
     /// The depot's name.
     pub depot_name: String,
 }
+
+/// Someone who has a token, or is to get one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TokenHolder {
+    /// The name, which the ledger records with each of the holder's entries.
+    pub name: String,
+    /// The holder's permissions.
+    pub role: Role,
+}
+
+/// The reply to `GET /v1/tokens`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TokenHolders {
+    /// One for each token.
+    pub tokens: Vec<TokenHolder>,
+}
+
+/// The reply to `POST /v1/tokens`.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct NewToken {
+    /// The holder's name.
+    pub name: String,
+    /// The holder's permissions.
+    pub role: Role,
+    /// The secret.
+    pub token: String,
+}

@@ -225,6 +225,7 @@ impl Genesis {
         }
         let version_4_fields = [
             ("utc_offset", !catalog.utc_offset.is_zero()),
+            ("is_limit_per_household", catalog.items.iter().any(|item| item.is_limit_per_household)),
             ("officer_names", !parameters.officer_names.is_empty()),
             ("coordinators", !parameters.coordinators.is_empty()),
         ];

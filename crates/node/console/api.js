@@ -78,10 +78,10 @@ function bindAnswersToCounts(question, { counted_sequences: counted = [], uncoun
  * @param {string} token
  * @param {string} path Relative to `/v1/`.
  * @param {object} [body]
- * @param {string} [method] That of a request with a `body`.
+ * @param {string} [method]
  * @returns {Promise<{reply: any, headers: Headers}>}
  */
-async function sendRequest(token, path, body, method = "POST") {
+async function sendRequest(token, path, body, method = body ? "POST" : "GET") {
   let response, reply;
   try {
     response = await fetch(`v1/${path}`, {
@@ -90,7 +90,8 @@ async function sendRequest(token, path, body, method = "POST") {
         "Slotledger-Client-Time": String(Date.now()),
         ...(body && { "Content-Type": "application/json" }),
       },
-      ...(body && { method, body: JSON.stringify(body) }),
+      method,
+      ...(body && { body: JSON.stringify(body) }),
       cache: "no-store",
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
@@ -249,6 +250,20 @@ export class Api {
    */
   async stateDate(date, time) {
     await this.#send("date", { date, time }, "PUT");
+  }
+
+  /**
+   * @param {string} name
+   * @param {string} role
+   * @returns {Promise<{name: string, role: Session["role"], token: string}>}
+   */
+  addToken(name, role) {
+    return this.#send("tokens", { name, role });
+  }
+
+  /** @param {string} name */
+  async revokeToken(name) {
+    await this.#send(`tokens/${encodeURIComponent(name)}`, undefined, "DELETE");
   }
 
   /**

@@ -311,9 +311,9 @@ export class Delivery extends EventTarget {
    */
   async #resolveRequest({ request, isPerPerson, answers }) {
     if (!isPerPerson) return request;
-    const { size } = await this.#api.read(getHouseholdPath(request.household));
+    const { size, allowances } = await this.#api.read(getHouseholdPath(request.household));
     // A card that may not collect has size 0. It is submitted with factor 1, so that the ledger gives the reason.
-    return { ...createIssueRequest(request, multiplyLines(getLines(request), size || 1)), ...answers };
+    return { ...createIssueRequest(request, multiplyLines(getLines(request), size || 1, allowances)), ...answers };
   }
 
   /**

@@ -87,10 +87,13 @@ export function createIssueRequest({ household, recipient }, lines) {
 /**
  * @param {Line[]} lines In base units.
  * @param {number} factor
- * @returns {Line[]}
+ * @param {{item: string, is_per_household?: boolean}[]} allowances
+ * @returns {Line[]} A ration per household is not multiplied.
  */
-export function multiplyLines(lines, factor) {
-  return lines.map((line) => ({ ...line, quantity: Number(line.quantity) * factor }));
+export function multiplyLines(lines, factor, allowances) {
+  const isFixed = (/** @type {Line} */ line) =>
+    allowances.some((row) => row.item === line.item && row.is_per_household);
+  return lines.map((line) => (isFixed(line) ? line : { ...line, quantity: Number(line.quantity) * factor }));
 }
 
 /**

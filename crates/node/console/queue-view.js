@@ -3,7 +3,7 @@
 import { createAlert, createButton, createElement, updateChildren, updateText } from "./dom.js";
 import { describeDetails, describeGoods, describeLine, describeSubject } from "./entry-text.js";
 import { createIssueRequest, getLines, isIssue, needsSupervisor } from "./entry.js";
-import { formatQuantity, formatTime, getItemName } from "./format.js";
+import { findItem, formatQuantity, formatTime, getItemName } from "./format.js";
 import { describeError } from "./polling.js";
 import { acceptDisplayedIssues, isFinal, isRemovable } from "./queue.js";
 import { getVerdict } from "./verdict.js";
@@ -84,7 +84,10 @@ function renderCard(context, entry, pageActions) {
   const { catalog, queue } = context;
   const { signal, heading, detail } = getVerdict(context, entry);
   const submission = entry.submission ?? { entry: entry.request };
-  const goods = describeGoods(catalog, submission).map((text) => (entry.isPerPerson ? `${text} per person` : text));
+  const goods = describeGoods(catalog, submission).map((text, index) => {
+    const item = findItem(catalog, getLines(entry.request)[index]?.item ?? "");
+    return entry.isPerPerson && !item?.is_limit_per_household ? `${text} per person` : text;
+  });
   const details = isIssue(entry.request) ? [] : describeDetails(catalog, submission);
   const offer = listRemainingLines(entry)
     .map((line) => describeLine(catalog, line))

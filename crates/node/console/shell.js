@@ -13,6 +13,7 @@ import { createNetworkPage } from "./pages/network.js";
 import { createStockPage } from "./pages/stock.js";
 import { createStocktakePage } from "./pages/stocktake.js";
 import { createTallyPage } from "./pages/tally.js";
+import { createTokensPage } from "./pages/tokens.js";
 import { createTransfersPage } from "./pages/transfers.js";
 import { createValleyPage } from "./pages/valley.js";
 import { startPolling } from "./polling.js";
@@ -43,6 +44,7 @@ const PAGES = [
   { title: "Valley", role: "auditor", create: createValleyPage },
   { title: "Messages", role: "auditor", create: createMessagesPage },
   { title: "Network", role: "auditor", create: createNetworkPage },
+  { title: "Tokens", role: "supervisor", create: createTokensPage },
 ];
 
 /**

@@ -18,6 +18,7 @@
  * @property {string} category
  * @property {string} unit
  * @property {boolean} is_lot_tracked
+ * @property {boolean} [is_limit_per_household]
  * @property {Record<string, number>} packs
  */
 

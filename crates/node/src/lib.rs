@@ -12,6 +12,7 @@ mod block_store;
 mod clock_steps;
 mod commit_log;
 mod config;
+mod config_edits;
 mod descriptors;
 mod diagnosis;
 mod driver;
@@ -37,6 +38,7 @@ mod vote_record;
 mod write_queue;
 
 pub use config::{Config, ConfigError, Limits, Token};
+pub use config_edits::{TokenError, add_token, edit_config, generate_token, revoke_token};
 pub use error::NodeError;
 pub use frame_interceptor::{FrameInterceptor, NullInterceptor};
 pub use offline_record::OfflineRecordError;

@@ -39,7 +39,9 @@ struct Describer<'a> {
 impl Describer<'_> {
     fn describe_operation(&self, operation: &Operation) -> String {
         match operation {
-            Operation::SetItem(item) => self.describe_item(&convert_to_update(item)),
+            Operation::SetItem(item) => {
+                self.describe_item(&convert_to_update(item), item.is_limit_per_household.then_some(true))
+            }
             Operation::SetRation { item, household_limit: None, .. } => {
                 format!("households may collect {} without a limit", self.name_item(item))
             }
@@ -141,7 +143,17 @@ impl Describer<'_> {
 
     fn describe_update(&self, update: &Update) -> String {
         match update {
-            Update::SetItem(update) => self.describe_item(update),
+            Update::SetItem(update) => self.describe_item(update, None),
+            &Update::SetRationBasis { ref item, is_per_household, household_limit, period_days, period_months } => {
+                let update = ItemUpdate {
+                    code: item.clone(),
+                    household_limit,
+                    period_days,
+                    period_months,
+                    ..Default::default()
+                };
+                self.describe_item(&update, Some(is_per_household))
+            }
             Update::SetRation { item, household_limit, period_days, period_months } => {
                 self.describe_ration(item, *household_limit, *period_days, *period_months)
             }
@@ -220,17 +232,19 @@ impl Describer<'_> {
 
     fn describe_ration(&self, code: &str, limit: Option<u64>, days: Option<u16>, months: Option<u8>) -> String {
         let (code, household_limit) = (code.to_owned(), limit);
-        self.describe_item(&ItemUpdate {
-            code,
-            household_limit,
-            period_days: days,
-            period_months: months,
-            ..Default::default()
-        })
+        self.describe_item(
+            &ItemUpdate { code, household_limit, period_days: days, period_months: months, ..Default::default() },
+            None,
+        )
     }
 
-    fn describe_item(&self, update: &ItemUpdate) -> String {
+    /// `is_per_household` is the basis of the limit, if the operation states one.
+    fn describe_item(&self, update: &ItemUpdate, is_per_household: Option<bool>) -> String {
         let old_item = self.labels.items.get(&update.code);
+        let collector = match is_per_household.or(old_item.map(|item| item.is_limit_per_household)) {
+            Some(true) => "household",
+            _ => "person",
+        };
         let unit = update.unit.as_deref().or(old_item.map(|item| &*item.unit)).unwrap_or("base units");
         let format_quantity = |quantity| format_quantity(quantity, unit);
         let describe_pack = |(name, &size): (&String, &u64)| match size {
@@ -247,7 +261,8 @@ impl Describer<'_> {
                 .then(|| format!("its opening stock is {}", format_quantity(update.opening_stock))),
             update
                 .household_limit
-                .map(|limit| format!("each person may collect {} per period", format_quantity(limit))),
+                .map(|limit| format!("each {collector} may collect {} per period", format_quantity(limit)))
+                .or(is_per_household.map(|_| format!("its limit applies to each {collector}"))),
             update.period_days.map(|count| format!("a period lasts {}", count_nouns(count, "day"))),
             update.period_months.map(|count| format!("a period lasts {}", count_nouns(count, "calendar month"))),
         ];
@@ -282,6 +297,7 @@ fn convert_to_update(item: &Item) -> ItemUpdate {
         period_months,
         is_lot_tracked,
         packs,
+        is_limit_per_household: _,
     } = item.clone();
     let (category, unit, is_lot_tracked) = (Some(category), Some(unit), Some(is_lot_tracked));
     ItemUpdate {

@@ -30,6 +30,9 @@ pub struct ItemLabel {
     pub name: String,
     /// The base unit.
     pub unit: String,
+    /// Whether its limit is per household.
+    #[serde(default)]
+    pub is_limit_per_household: bool,
 }
 
 impl Labels {
@@ -39,9 +42,14 @@ impl Labels {
         for operation in operations {
             for code in operation.list_items() {
                 if let Some(item) = catalog.find_operation_item(code).and_then(|index| catalog.get_item(index)) {
-                    labels
-                        .items
-                        .insert(code.into(), ItemLabel { name: item.get_name().into(), unit: item.unit.clone() });
+                    labels.items.insert(
+                        code.into(),
+                        ItemLabel {
+                            name: item.get_name().into(),
+                            unit: item.unit.clone(),
+                            is_limit_per_household: item.is_limit_per_household,
+                        },
+                    );
                 }
             }
             let depots = operation.list_depots().into_iter();
@@ -64,7 +72,7 @@ impl Operation {
             Self::SetItem(item) => vec![&item.code],
             Self::Update(Update::SetItem(update)) => vec![&update.code],
             Self::SetRation { item, .. }
-            | Self::Update(Update::SetRation { item, .. })
+            | Self::Update(Update::SetRation { item, .. } | Update::SetRationBasis { item, .. })
             | Self::RestoreAllowance { item, .. }
             | Self::RecallLot { item, .. }
             | Self::ReleaseLot { item, .. } => vec![item],

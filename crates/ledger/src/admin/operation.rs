@@ -295,6 +295,7 @@ impl Operation {
             | Self::SetNamedOfficers { .. }
             | Self::AddDepots { .. } => 4,
             Self::ConfirmHouseholds(_) | Self::RevokeHouseholds(_) => 4,
+            Self::SetItem(item) if item.is_limit_per_household => 4,
             _ if self.is_released() => FIRST_RULE_VERSION,
             _ => 2,
         }

@@ -93,6 +93,15 @@ pub enum Update {
     SetOfflineCounter {
         is_enabled: bool,
     },
+    /// A [`Self::SetRation`] that also states whether the limit is per household or per person.
+    #[strum(serialize = "set_ration")]
+    SetRationBasis {
+        item: String,
+        is_per_household: bool,
+        household_limit: Option<u64>,
+        period_days: Option<u16>,
+        period_months: Option<u8>,
+    },
 }
 
 /// The fields of an [`Item`] to change. A pack of size 0 is removed.
@@ -133,6 +142,7 @@ impl Update {
             | Self::SetUtcOffset { .. }
             | Self::SetCollection { .. }
             | Self::SetOfflineCounter { .. }
+            | Self::SetRationBasis { .. }
             | Self::SetRegistration { .. }
             | Self::ResizeHousehold { .. } => 4,
             _ => UPDATE_RULE_VERSION,
@@ -143,6 +153,15 @@ impl Update {
     pub fn to_unconditional(&self) -> Self {
         let &Self::ResizeHousehold { card, size, home_depot, ends_suspension, .. } = self else { return self.clone() };
         Self::RegisterHouseholds { card, size: Some(size.get()), home_depot, is_existing: true, ends_suspension }
+    }
+
+    /// Returns what a [`Self::SetRationBasis`] changes beside the basis, if anything.
+    pub(crate) fn to_ration_update(&self) -> Option<Self> {
+        let &Self::SetRationBasis { ref item, household_limit, period_days, period_months, .. } = self else {
+            return None;
+        };
+        let has_change = household_limit.is_some() || period_days.is_some() || period_months.is_some();
+        has_change.then(|| Self::SetRation { item: item.clone(), household_limit, period_days, period_months })
     }
 
     /// Returns the operation that makes this change to `settings`.
@@ -166,6 +185,10 @@ impl Update {
                 }
                 let update = ItemUpdate { code, household_limit, period_days, period_months, ..ItemUpdate::default() };
                 Operation::SetItem(update.resolve_fields(catalog)?)
+            }
+            update @ Self::SetRationBasis { .. } => {
+                update.to_ration_update().map(|ration_update| ration_update.resolve_fields(settings)).transpose()?;
+                Operation::Update(update)
             }
             Self::SetRecipient { code, kind, is_suspended } => {
                 let old_recipient =
@@ -217,6 +240,7 @@ impl ItemUpdate {
             unit: self.unit.unwrap_or_else(|| old_item.unit.clone()),
             opening_stock: self.opening_stock,
             household_limit: self.household_limit,
+            is_limit_per_household: false,
             period_days: self.period_days,
             period_months: self.period_months,
             is_lot_tracked: self.is_lot_tracked.unwrap_or(old_item.is_lot_tracked),

@@ -9,10 +9,35 @@ use crate::{UtcOffset, layout::Layout};
 
 /// `code`, `category`, `unit`, `opening_stock`, `household_limit`, `period_days`, `is_lot_tracked` and `packs`.
 type ReleasedItem = (String, Category, String, u64, Option<u64>, Option<u16>, bool, BTreeMap<String, u64>);
-type ItemLayout = Layout<ReleasedItem, (ReleasedItem, Option<String>, Option<u8>)>;
+/// With `name` and `period_months`.
+type ItemV2 = (ReleasedItem, Option<String>, Option<u8>);
+type ItemLayout = Layout<ReleasedItem, ItemExtension>;
 type ReleasedCatalog = (Vec<Item>, Vec<Recipient>);
 type CatalogV2 = (ReleasedCatalog, Vec<Depot>, Option<LateIssuePolicy>);
 type CatalogLayout = Layout<ReleasedCatalog, CatalogExtension>;
+
+/// The layout of rule version 2, or that of version 4 with `is_limit_per_household`.
+struct ItemExtension(ItemV2, bool);
+
+impl Serialize for ItemExtension {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (Self(fields, is_limit_per_household), marker) = (self, &(Item::create_marker(), None, None));
+        let layout = match !is_limit_per_household && fields != marker {
+            true => Layout::Released(fields),
+            false => Layout::Extended((fields, is_limit_per_household)),
+        };
+        layout.serialize(marker, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for ItemExtension {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match Layout::deserialize((Item::create_marker(), None, None), deserializer)? {
+            Layout::Released(fields) => Self(fields, false),
+            Layout::Extended((fields, is_limit_per_household)) => Self(fields, is_limit_per_household),
+        })
+    }
+}
 
 /// The layout of rule version 2, or that of version 4.
 struct CatalogExtension(CatalogV2, UtcOffset);
@@ -40,7 +65,7 @@ impl<'de> Deserialize<'de> for CatalogExtension {
 impl Item {
     /// Returns whether the item uses only fields of the first rule version.
     pub(crate) fn is_released(&self) -> bool {
-        self.name.is_none() && self.period_months.is_none()
+        self.name.is_none() && self.period_months.is_none() && !self.is_limit_per_household
     }
 
     fn into_released(self) -> ReleasedItem {
@@ -62,7 +87,10 @@ impl Serialize for Item {
         let (fields, marker) = (self.clone().into_released(), Self::create_marker());
         let layout = match self.is_released() && fields != marker {
             true => ItemLayout::Released(fields),
-            false => ItemLayout::Extended((fields, self.name.clone(), self.period_months)),
+            false => ItemLayout::Extended(ItemExtension(
+                (fields, self.name.clone(), self.period_months),
+                self.is_limit_per_household,
+            )),
         };
         layout.serialize(marker, serializer)
     }
@@ -73,10 +101,11 @@ impl<'de> Deserialize<'de> for Item {
         if deserializer.is_human_readable() {
             return Self::deserialize(deserializer);
         }
-        let (fields, name, period_months) = match ItemLayout::deserialize(Self::create_marker(), deserializer)? {
-            Layout::Released(fields) => (fields, None, None),
-            Layout::Extended(fields) => fields,
-        };
+        let ItemExtension((fields, name, period_months), is_limit_per_household) =
+            match ItemLayout::deserialize(Self::create_marker(), deserializer)? {
+                Layout::Released(fields) => ItemExtension((fields, None, None), false),
+                Layout::Extended(fields) => fields,
+            };
         let (code, category, unit, opening_stock, household_limit, period_days, is_lot_tracked, packs) = fields;
         Ok(Self {
             code,
@@ -86,6 +115,7 @@ impl<'de> Deserialize<'de> for Item {
             opening_stock,
             household_limit,
             period_days,
+            is_limit_per_household,
             period_months,
             is_lot_tracked,
             packs,

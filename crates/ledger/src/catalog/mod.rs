@@ -53,9 +53,12 @@ pub struct Item {
     /// The stock of every depot at genesis. Zero for an item that is added later.
     #[serde(default)]
     pub opening_stock: u64,
-    /// The allowance per period for a household of size 1. It is multiplied by the registered size.
+    /// The allowance per period for a household of size 1. Unless `is_limit_per_household`, it is multiplied by the size.
     #[serde(default)]
     pub household_limit: Option<u64>,
+    /// Whether `household_limit` is the allowance of a household of any size.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_limit_per_household: bool,
     /// The length of a ration period. An item with `household_limit` has this or `period_months`.
     #[serde(default)]
     pub period_days: Option<u16>,
@@ -184,6 +187,7 @@ impl Item {
             unit: unit.to_owned(),
             opening_stock,
             household_limit: None,
+            is_limit_per_household: false,
             period_days: None,
             period_months: None,
             is_lot_tracked: false,
@@ -194,6 +198,11 @@ impl Item {
     /// Sets the allowance per person and period.
     pub fn with_limit(self, household_limit: u64, period_days: u16) -> Self {
         Self { household_limit: Some(household_limit), period_days: Some(period_days), ..self }
+    }
+
+    /// Returns the allowance of a household of `size` persons in one period, or `None` if the item has no limit.
+    pub fn get_limit(&self, size: u64) -> Option<u64> {
+        Some(self.household_limit? * if self.is_limit_per_household { size.min(1) } else { size })
     }
 
     /// Adds a unit of `size` base units.
@@ -280,6 +289,7 @@ impl Catalog {
         Item {
             name: item.name.clone().or_else(|| old_item.name.clone()),
             household_limit: item.household_limit.or(old_item.household_limit),
+            is_limit_per_household: item.is_limit_per_household || old_item.is_limit_per_household,
             period_days: period_source.period_days,
             period_months: period_source.period_months,
             packs,

@@ -56,7 +56,8 @@ impl Ledger {
     /// unregistered card is expected to collect only the items that it has collected before.
     pub fn sum_entitlements(&self, first_date: Date) -> Entitlements {
         let (executor, items) = (self.create_executor(), (0..).zip(&self.catalog().items));
-        let rations = items.filter_map(|(index, item)| Some((index, (item.household_limit?, false))));
+        let rations =
+            items.filter_map(|(index, item)| Some((index, (item.household_limit?, item.is_limit_per_household))));
         let mut result = Entitlements { rations: rations.collect(), ..Entitlements::default() };
         let Entitlements { rations, populations, sums } = &mut result;
         if rations.is_empty() {

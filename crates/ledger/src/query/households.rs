@@ -33,6 +33,9 @@ pub struct AllowanceView {
     pub item: String,
     /// The allowance for the whole household, in base units.
     pub limit: u64,
+    /// Whether `limit` is the same for a household of any size.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_per_household: bool,
     /// The quantity collected.
     pub used: u64,
     /// The quantity that may still be collected.
@@ -184,6 +187,7 @@ impl Ledger {
                 item: item.code.clone(),
                 item_name: item.get_name().into(),
                 limit: allowance.limit,
+                is_per_household: item.is_limit_per_household,
                 used: allowance.used,
                 remaining: allowance.get_remaining(),
                 period_start: allowance.period.start,

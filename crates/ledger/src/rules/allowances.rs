@@ -40,7 +40,7 @@ impl Executor<'_> {
 
     /// As [`Executor::get_allowance_on`], but as if no persons had left or joined `household`.
     pub(super) fn get_own_allowance(&self, household: &Household, item: ItemIndex, date: Date) -> Option<Allowance> {
-        let limit = self.catalog.get_item(item)?.household_limit? * u64::from(household.get_size());
+        let limit = self.catalog.get_item(item)?.get_limit(household.get_size().into())?;
         let period = self.get_period(item, date)?;
         if self.has_released_rules() {
             return Some(Allowance::compute_released(household, item, limit, period));
@@ -78,10 +78,10 @@ impl Executor<'_> {
     /// Returns the household's limit in `previous_period`. Its size then is unknown, but the limit was at least what it
     /// collected under any one date.
     fn get_previous_limit(&self, household: &Household, item: ItemIndex, previous_period: Range<Date>) -> Option<u64> {
-        let limit = match self.find_former_limit(item, previous_period.end) {
-            Some(former_limit) => former_limit.household_limit,
-            None => self.catalog.get_item(item)?.household_limit,
-        };
+        let mut former_item = self.catalog.get_item(item)?.clone();
+        if let Some(former_limit) = self.find_former_limit(item, previous_period.end) {
+            former_item.household_limit = former_limit.household_limit;
+        }
         let mut sums = BTreeMap::<_, u64>::new();
         for usage in household.usages.iter().filter(|usage| usage.item == item) {
             if previous_period.contains(&self.settings.correct_date(usage)) {
@@ -90,7 +90,7 @@ impl Executor<'_> {
                 *sum = sum.saturating_add(usage.quantity);
             }
         }
-        Some(sums.into_values().fold(limit? * u64::from(household.get_size()), u64::max))
+        Some(sums.into_values().fold(former_item.get_limit(household.get_size().into())?, u64::max))
     }
 
     pub(super) fn get_period(&self, item: ItemIndex, date: Date) -> Option<Range<Date>> {

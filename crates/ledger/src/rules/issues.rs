@@ -79,9 +79,8 @@ impl Executor<'_> {
             }
             let usages = household.usages.iter().filter(|usage| usage.item == item);
             let usages = usages.filter(|usage| period.contains(&self.settings.correct_date(usage)));
-            let departed_limit =
-                self.catalog.get_item(item)?.household_limit? * self.count_departed_members(household, date);
-            Some(usages.fold(allowance.limit.saturating_add(departed_limit), |remaining, usage| {
+            let former_size = u64::from(household.get_size()) + self.count_departed_members(household, date);
+            Some(usages.fold(self.catalog.get_item(item)?.get_limit(former_size)?, |remaining, usage| {
                 remaining.saturating_sub(usage.quantity)
             }))
         };

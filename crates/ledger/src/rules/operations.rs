@@ -55,6 +55,13 @@ impl Executor<'_> {
             }
             &Operation::Update(Update::SetCollection { policy }) => self.set_collection_policy(policy),
             &Operation::Update(Update::SetOfflineCounter { is_enabled }) => self.set_offline_counter(is_enabled),
+            Operation::Update(update @ Update::SetRationBasis { item, is_per_household, .. }) => {
+                if let Some(ration_update) = update.to_ration_update() {
+                    self.apply_operation(&Operation::Update(ration_update))?;
+                }
+                let item = self.catalog.items[usize::from(self.find_item(item)?)].clone();
+                self.set_item(&Item { is_limit_per_household: *is_per_household, ..item })?
+            }
             Operation::Update(update) => match self.resolve_update(update)? {
                 Operation::RegisterHouseholds(registrations) => {
                     registrations.iter().try_for_each(|registration| self.apply_registration(registration))?

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Executor;
 use crate::{
-    AdminError, Card, Catalog, ItemUpdate, Operation, Recipient, RecipientKind, Update,
+    AdminError, Card, Catalog, Item, ItemUpdate, Operation, Recipient, RecipientKind, Update,
     state::{Coordinators, RecalledLots, Setting, SettingValue},
 };
 
@@ -41,7 +41,16 @@ impl Executor<'_> {
                 (true, Setting::LateIssues),
             ])
         };
+        let list_basis = |code: &str| Vec::from_iter(self.catalog.find_operation_item(code).map(Setting::RationBasis));
         match operation.clone() {
+            Operation::SetItem(item @ Item { is_limit_per_household: true, .. }) => {
+                let settings = list_basis(&item.code);
+                [self.list_settings(&Operation::SetItem(Item { is_limit_per_household: false, ..item })), settings]
+                    .concat()
+            }
+            Operation::Update(Update::SetRationBasis { item, household_limit, period_days, period_months, .. }) => {
+                [list_ration(item.clone(), household_limit, period_days, period_months), list_basis(&item)].concat()
+            }
             Operation::SetItem(item) => list_item(ItemUpdate {
                 code: item.code,
                 name: item.name,
@@ -138,6 +147,16 @@ impl Executor<'_> {
                     _ => (update.period_days, update.period_months) = (item.period_days, item.period_months),
                 }
                 Update::SetItem(update)
+            }
+            Setting::RationBasis(index) => {
+                let item = self.catalog.get_item(index)?;
+                Update::SetRationBasis {
+                    item: item.code.clone(),
+                    is_per_household: item.is_limit_per_household,
+                    household_limit: None,
+                    period_days: None,
+                    period_months: None,
+                }
             }
             Setting::RecipientKind(index) => {
                 let Recipient { code, kind, .. } = self.catalog.recipients.get(usize::from(index))?.clone();

@@ -122,6 +122,7 @@ pub(crate) enum Setting {
     RegistrationSize,
     Collection,
     OfflineCounter,
+    RationBasis(ItemIndex),
 }
 
 /// A setting with the operation that gives it a value, or `None` if it has none.

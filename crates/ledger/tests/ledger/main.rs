@@ -24,6 +24,7 @@ mod encoding;
 mod expiry;
 mod fixture;
 mod genesis_keys;
+mod household_rations;
 mod households;
 mod invariants;
 mod late_lots;

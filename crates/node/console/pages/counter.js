@@ -6,7 +6,7 @@ import { openRegisterDialog } from "../dialogs/household.js";
 import { openPaperIssueDialog } from "../dialogs/tally-row.js";
 import { createAlert, createButton, createElement, createHint, createPanel, updateText } from "../dom.js";
 import { createIssueRequest, isIssue, normalizeCard } from "../entry.js";
-import { formatDecimal, getItemName } from "../format.js";
+import { findItem, formatDecimal, getItemName } from "../format.js";
 import { describeError } from "../polling.js";
 import { askQuestion } from "../question.js";
 import { createQueueView, listRemainingLines, runCardAction, sortForDisplay } from "../queue-view.js";
@@ -85,9 +85,10 @@ function createBasketPanel(context) {
 
   function updateBasket() {
     const { lines, isPerPerson } = loadBasket(context);
-    const texts = lines.map(
-      ({ item, amount }) => `${formatDecimal(amount.number)} ${amount.unit} ${getItemName(context.catalog, item)}`,
-    );
+    const texts = lines.map(({ item, amount }) => {
+      const text = `${formatDecimal(amount.number)} ${amount.unit} ${getItemName(context.catalog, item)}`;
+      return isPerPerson && findItem(context.catalog, item)?.is_limit_per_household ? `${text} per household` : text;
+    });
     list.replaceChildren(...texts.map((text) => createElement("li", {}, text)));
     const scope = isPerPerson ? "For each person" : "For each household";
     hint.textContent = texts.length > 0 ? scope : "Empty. Choose what each scan issues.";

@@ -35,7 +35,7 @@ function describeRation(item, { lines, isPerPerson }) {
   if (!line) return "";
   try {
     const { number, unit } = convertToAmount(item, convertToBaseUnits(item, line.amount));
-    return `${formatInputNumber(number)} ${unit} per ${isPerPerson ? "person" : "household"}`;
+    return `${formatInputNumber(number)} ${unit} per ${isPerPerson && !item.is_limit_per_household ? "person" : "household"}`;
   } catch {
     // Officers have removed or changed the pack. The counter says so at the next scan.
     return "";

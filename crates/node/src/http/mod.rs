@@ -23,6 +23,7 @@ mod reply_budget;
 mod row_stream;
 mod search;
 mod stocktake;
+mod tokens;
 mod write_timeout;
 
 use std::convert::Infallible;
@@ -92,6 +93,8 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(node::get_genesis))
         .routes(routes!(node::get_status))
         .routes(routes!(node::get_session))
+        .routes(routes!(tokens::list_tokens, tokens::add_token))
+        .routes(routes!(tokens::revoke_token))
         .route_layer(middleware::map_request_with_state(Arc::clone(&shared), node::record_device_time))
         .route_layer(middleware::from_fn_with_state(authenticator, auth::authenticate_request))
         .routes(routes!(node::get_metrics))

@@ -321,3 +321,32 @@ fn reply_beyond_the_budget_is_serialized_while_it_is_sent() {
     assert_eq!((&overview["depots"][31]["items"][1023]["item"], &overview["height"]), (&json!("i1023"), &json!(0)));
     assert_eq!(overview["totals"][1023]["stock"], 32 * item.opening_stock);
 }
+
+#[test]
+fn supervisor_manages_the_tokens_across_a_restart() {
+    let depot = Depot::new();
+    let node = RunningNode::start(&depot.config);
+    let add_token = |token, name: &str| {
+        node.send_request("POST", "/v1/tokens", token, &json!({"name": name, "role": "clerk"}).to_string())
+    };
+    let name = "O'Neil \"[[tokens]]\" é";
+    for token in [CLERK, AUDITOR] {
+        add_token(token, name).assert_problem(403, "supervisor");
+        node.send_request("GET", "/v1/tokens", token, "").assert_problem(403, "supervisor");
+        node.send_request("DELETE", "/v1/tokens/nobody", token, "").assert_problem(403, "supervisor");
+    }
+    let secret = add_token(SUPERVISOR, name).json["token"].as_str().unwrap().to_owned();
+    add_token(SUPERVISOR, &name.to_uppercase()).assert_problem(409, "has a token already");
+    ["", "..", "a\nb"].into_iter().for_each(|name| add_token(SUPERVISOR, name).assert_problem(422, "is empty or"));
+    let revoke_holder = |token| {
+        let name = node.send_request("GET", "/v1/session", token, "").json["name"].take();
+        node.send_request("DELETE", &format!("/v1/tokens/{}", name.as_str().unwrap()), SUPERVISOR, "")
+    };
+    revoke_holder(SUPERVISOR).assert_problem(409, "last supervisor");
+    let holders = revoke_holder(CLERK).json["tokens"].take();
+    assert_eq!((holders.as_array().unwrap().len(), &holders[2]), (3, &json!({"name": name, "role": "clerk"})));
+    node.send_request("DELETE", "/v1/tokens/nobody", SUPERVISOR, "").assert_problem(404, "has no token");
+    node.stop_node();
+    let node = RunningNode::start(&depot.config);
+    assert_eq!([CLERK, &secret].map(|token| node.send_request("GET", "/v1/session", token, "").status), [401, 200]);
+}

@@ -51,17 +51,18 @@ pub fn build_operation(
     };
     let operation = match change {
         Change::SetItem { file } => read_item_change(&file, &catalog)?,
-        Change::SetRation { item, limit: None, period_days: None, period_months: None } => {
+        Change::SetRation { item, limit: None, period_days: None, period_months: None, per: None } => {
             Operation::SetRation { item: find_item(&item)?.code.clone(), household_limit: None, period_days: None }
         }
-        Change::SetRation { item, limit, period_days, period_months } => {
+        Change::SetRation { item, limit, period_days, period_months, per } => {
             let item = find_item(&item)?;
             let household_limit = limit.map(|limit| Quantity::from(&*limit).to_base_units(item)).transpose()?;
-            Operation::Update(Update::SetRation {
-                item: item.code.clone(),
-                household_limit,
-                period_days,
-                period_months,
+            let item = item.code.clone();
+            Operation::Update(match per.map(|basis| basis == "household") {
+                None => Update::SetRation { item, household_limit, period_days, period_months },
+                Some(is_per_household) => {
+                    Update::SetRationBasis { item, is_per_household, household_limit, period_days, period_months }
+                }
             })
         }
         Change::SetRecipient { code, kind, suspended, active } => {
@@ -292,6 +293,12 @@ fn read_item_change(path: &Path, catalog: &Catalog) -> anyhow::Result<Operation>
         ensure!(
             item.household_limit.is_none() || fields.get("household_limit") != Some(&Value::Null),
             "to remove the limit, propose `set-ration {}` without options",
+            item.code
+        );
+        let basis = fields.remove("is_limit_per_household");
+        ensure!(
+            basis.is_none_or(|value| value == item.is_limit_per_household),
+            "to change is_limit_per_household, propose `set-ration {} --per person|household`",
             item.code
         );
         fields.insert("code".to_owned(), json!(item.code));

@@ -26,6 +26,9 @@ pub enum Change {
         /// The length of a period in calendar months
         #[arg(long, value_name = "MONTHS", conflicts_with = "period_days")]
         period_months: Option<u8>,
+        /// Whom the allowance is for [default: unchanged, and at first each person]
+        #[arg(long, value_parser = ["person", "household"])]
+        per: Option<String>,
     },
     /// Add or change a recipient that is not a household
     SetRecipient {

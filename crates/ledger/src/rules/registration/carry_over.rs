@@ -6,18 +6,20 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    CardNumber, Date, ItemIndex,
+    CardNumber, Collection, Date, ItemIndex,
     rules::{Allowance, Executor},
     state::{ChangeId, Departure, Household, MemberChange, Usage},
 };
 
 /// What has been collected against the shares of one household's present members.
-struct Account {
-    household: Household,
+pub(super) struct Account {
+    pub household: Household,
     /// What the household has collected itself.
-    own: Allowance,
-    carried_in: u64,
+    pub own: Allowance,
+    pub carried_in: u64,
     carried_out: u64,
+    /// Of a ration per household, the last collection in `carried_in`.
+    pub shared_collection: Option<Collection>,
 }
 
 impl Account {
@@ -34,7 +36,15 @@ impl Executor<'_> {
         let used = account.get_used();
         let relatives = accounts.values().filter(|other| other.carried_out > 0 && account.carried_in > 0);
         let find_carried = || relatives.filter_map(|other| other.own.last_collection).max_by_key(|last| last.date);
-        Allowance { used, last_collection: own.last_collection.or_else(find_carried).filter(|_| used > 0), ..own }
+        Allowance {
+            used,
+            last_collection: own
+                .last_collection
+                .or(account.shared_collection)
+                .or_else(find_carried)
+                .filter(|_| used > 0),
+            ..own
+        }
     }
 
     /// Returns whether a late issue of `quantity` to `household` on `date` exceeds the present allowance of any
@@ -101,8 +111,13 @@ impl Executor<'_> {
             if let Some(household) = (card == first_card).then(|| household.clone()).or_else(stored)
                 && let Some(own) = self.get_own_allowance(&household, item, date)
             {
-                accounts.insert(card, Account { household, own, carried_in: 0, carried_out: 0 });
+                accounts
+                    .insert(card, Account { household, own, carried_in: 0, carried_out: 0, shared_collection: None });
             }
+        }
+        if self.catalog.get_item(item).is_some_and(|item| item.is_limit_per_household) {
+            self.share_collections(&mut accounts, item, &changes);
+            return accounts;
         }
         let mut carried = BTreeMap::<ChangeId, u64>::new();
         for (id, change, departure) in changes {

@@ -4,6 +4,7 @@ mod carry_over;
 mod changes;
 mod entry;
 mod review;
+mod shared_collections;
 mod sizes;
 
 use serde::{Deserialize, Serialize};

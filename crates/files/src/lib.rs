@@ -62,7 +62,7 @@ pub fn create_file(path: &Path, text: &str, access: Access) -> anyhow::Result<()
 }
 
 /// Opens and locks the file at `path`. Its directory may be a data directory, which a running node keeps locked.
-pub(crate) fn lock_file(path: &Path, options: &OpenOptions) -> io::Result<File> {
+pub fn lock_file(path: &Path, options: &OpenOptions) -> io::Result<File> {
     loop {
         let file = options.open(path)?;
         file.lock()?;
