@@ -27,6 +27,11 @@ pub fn create_random_receipts(row_bytes: usize, rng: &mut impl Rng) -> Vec<Encod
 
 /// Returns an unscheduled batch with this depot's signature on a receipt of `quantity`.
 pub fn create_unscheduled_batch(context: &Context, report: Report, quantity: u64) -> Frame {
+    Frame::UnscheduledBatch(report, sign_unscheduled_batch(context, quantity))
+}
+
+/// Like [`create_unscheduled_batch`], without the frame.
+pub fn sign_unscheduled_batch(context: &Context, quantity: u64) -> UnscheduledBatch {
     let (ledger, batch) =
         (context.node.chain().ledger(), Batch { depot: context.index, entries: vec![create_receipt(quantity)] });
     let max_bytes = context.node.timing().get_owner_body_bytes() - UNSCHEDULED_BATCH_HEADER_BYTES;
@@ -38,7 +43,7 @@ pub fn create_unscheduled_batch(context: &Context, report: Report, quantity: u64
         first_sequence,
         BatchScope::new(ledger, false),
     ));
-    Frame::UnscheduledBatch(report, UnscheduledBatch { sequence: first_sequence as u8, signature, rows })
+    UnscheduledBatch { sequence: first_sequence as u8, signature, rows }
 }
 
 /// A grant's leader, parent and size, and whether it needs a signature.

@@ -191,6 +191,8 @@ define_tests! {
     survives_long_pace: LongPace,
     survives_collude: Collude,
     survives_eclipse_coordinators: EclipseCoordinators,
+    survives_stage_censorship: StageCensorship,
+    survives_serve_unscheduled: ServeUnscheduled,
 }
 
 macro_rules! define_deadline_tests {

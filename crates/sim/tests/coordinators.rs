@@ -54,18 +54,13 @@ fn list_leaders(simulation: &mut Simulation, times_s: Range<i64>) -> Vec<NodeInd
     times_s.map(get_leader).collect()
 }
 
-/// Asserts the deadline for every `part`-th of four strategies. The attack lasts long enough for a guest's turn.
+/// Asserts the deadline for every `part`-th of four strategies.
 fn check_strategies(part: usize) {
     let strategies = [&Strategy::BASIC[..], &Strategy::TARGETED].concat().into_iter().skip(part).step_by(4);
     let measure_strategy = |strategy| {
         (strategy, measure_max_latency_s(&create_coordinated_scenario(create_attack(strategy, 10..20), 480), 1))
     };
-    // A hostile guest of these strategies jams the channel; see `coordinated_chain_trials_meets_the_deadline`.
-    let is_miss = |&(strategy, latency_s): &(Strategy, f64)| match strategy {
-        Strategy::ChainTrials | Strategy::SolicitAnswers => latency_s > 4.0 * DEADLINE_S,
-        _ => latency_s > DEADLINE_S,
-    };
-    let misses = Vec::from_iter(strategies.map(measure_strategy).filter(is_miss));
+    let misses = Vec::from_iter(strategies.map(measure_strategy).filter(|&(_, latency_s)| latency_s > DEADLINE_S));
     assert_eq!(misses, []);
 }
 
@@ -90,23 +85,17 @@ fn honest_coordinators_meet_the_deadline_under_strategies_part_4() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: hostile guest")]
-fn honest_coordinators_meet_the_deadline_under_solicited_answers() {
-    let scenario = create_coordinated_scenario(create_attack(Strategy::SolicitAnswers, 10..20), 480);
-    for seed in 1..=60 {
-        let latency_s = measure_max_latency_s(&scenario, seed);
-        assert!(latency_s <= DEADLINE_S, "known bug: hostile guest: seed {seed} takes {latency_s} s");
+fn complaints_and_staged_censorship_only_shorten_the_turns_of_the_coordinators() {
+    for strategy in [Strategy::StageNeglect, Strategy::StageCensorship] {
+        let scenario = create_coordinated_scenario(create_attack(strategy, 10..20), 540);
+        let mut simulation = Simulation::new(&scenario, &create_settings(1)).unwrap();
+        let mut leaders = list_leaders(&mut simulation, 80..420);
+        leaders.dedup();
+        assert!(leaders.iter().all(|leader| COORDINATORS.contains(leader)), "{strategy:?}: {leaders:?}");
+        if strategy == Strategy::StageNeglect {
+            assert!(leaders.len() >= 17 && COORDINATORS.into_iter().all(|node| leaders.contains(&node)), "{leaders:?}");
+        }
     }
-}
-
-#[test]
-fn complaints_only_shorten_the_turns_of_the_coordinators() {
-    let scenario = create_coordinated_scenario(create_attack(Strategy::StageNeglect, 10..20), 360);
-    let mut simulation = Simulation::new(&scenario, &create_settings(1)).unwrap();
-    let mut leaders = list_leaders(&mut simulation, 80..220);
-    leaders.dedup();
-    assert!(leaders.len() >= 7 && leaders.iter().all(|leader| COORDINATORS.contains(leader)), "{leaders:?}");
-    assert!(COORDINATORS.into_iter().all(|node| leaders.contains(&node)), "{leaders:?}");
 }
 
 #[test]
@@ -178,7 +167,7 @@ fn two_hostile_coordinators_meet_the_deadline() {
     }
 }
 
-/// Each of these coordinators leaves out the busiest depots, so only a guest can serve them.
+/// Each of these coordinators leaves out the busiest depots, whose forwarded batches then prove it.
 #[test]
 fn depots_are_served_although_every_coordinator_is_hostile() {
     let scenario = create_coordinated_scenario(create_attack(Strategy::Censor, COORDINATORS), 900);
@@ -190,7 +179,7 @@ fn depots_are_served_although_every_coordinator_is_hostile() {
         .filter(|&(accepted_us, _)| accepted_us < 480 * SECOND_US)
         .map(|(accepted_us, commit_us)| commit_us.map_or(i64::MAX, |commit_us| (commit_us - accepted_us) / SECOND_US));
     let max_wait_s = waits_s.max().unwrap();
-    assert!((100..=420).contains(&max_wait_s), "the longest wait is {max_wait_s} s");
+    assert!((60..=150).contains(&max_wait_s), "the longest wait is {max_wait_s} s");
 }
 
 /// Returns when officers that submit at [`OBSERVER`] from `from_s` have made nodes 25 to 27 the coordinators.
@@ -201,13 +190,15 @@ fn replace_coordinators(simulation: &mut Simulation, from_s: i64) -> i64 {
         officers.advance(simulation).unwrap();
         officers.get_open_change().is_none()
     };
-    (from_s..from_s + 660).find(is_applied).expect("the operation commits")
+    (from_s..from_s + 300).find(is_applied).expect("the operation commits")
 }
 
 #[test]
-fn officers_replace_coordinators_that_commit_no_honest_entry() {
-    for seed in 1..=3 {
-        let scenario = create_coordinated_scenario(create_attack(Strategy::Covert, COORDINATORS), 1_020);
+fn officers_replace_coordinators_that_are_all_hostile() {
+    for (seed, strategy) in
+        (1..).zip([Strategy::Covert, Strategy::Covert, Strategy::Covert, Strategy::ServeUnscheduled])
+    {
+        let scenario = create_coordinated_scenario(create_attack(strategy, COORDINATORS), 1_020);
         let mut simulation =
             Simulation::new(&scenario, &Settings { has_officer: true, ..create_settings(seed) }).unwrap();
         let time_s = replace_coordinators(&mut simulation, 90);

@@ -14,11 +14,10 @@ const SEED: u64 = 1;
 
 /// The templates of which some seeds miss the deadline. Each has an expected failure, and two limits on its median run:
 /// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
-const LATE_LIMITS: [(&str, f64, f64); 17] = [
+const LATE_LIMITS: [(&str, f64, f64); 15] = [
     ("babble_aimed", 2.0, 70.0),
     ("babble_periodic", 10.0, 180.0),
     ("common_loss", 0.0, DEADLINE_S),
-    ("coordinated_chain_trials", 5.0, 70.0),
     ("coordinator_hostile", 0.5, 60.0),
     ("counter_mixed", 2.0, 80.0),
     ("covert", 12.0, 120.0),
@@ -30,7 +29,6 @@ const LATE_LIMITS: [(&str, f64, f64); 17] = [
     ("proposer_hunt", 20.0, 180.0),
     ("random", 1.0, 70.0),
     ("ridge", 1.0, 80.0),
-    ("rolling_outage", 0.0, DEADLINE_S),
     ("withhold", 0.0, DEADLINE_S),
 ];
 /// The median is that of this many seeds.
@@ -72,13 +70,6 @@ fn check_deadline(name: &str, seeds: impl IntoIterator<Item = u64>, bug_name: &s
         let is_in_time = late_count == 0 && accepted_max_s <= DEADLINE_S;
         assert!(is_in_time, "known bug: {bug_name}: {late_count} entries, {accepted_max_s} s: {name} with seed {seed}");
     }
-}
-
-/// A third of the guests are hostile, and this strategy jams the channel after its first lease.
-#[test]
-#[should_panic(expected = "known bug: hostile guest")]
-fn coordinated_chain_trials_meets_the_deadline() {
-    check_deadline("coordinated_chain_trials", 1..=24, "hostile guest");
 }
 
 #[test]
@@ -154,12 +145,6 @@ fn mixed_meets_the_deadline() {
 #[should_panic(expected = "known bug: late entries under attack")]
 fn withhold_meets_the_deadline() {
     check_deadline("withhold", 1..=12, "late entries under attack");
-}
-
-#[test]
-#[should_panic(expected = "known bug: late entries in a rolling outage")]
-fn rolling_outage_meets_the_deadline() {
-    check_deadline("rolling_outage", 1..=12, "late entries in a rolling outage");
 }
 
 #[test]

@@ -19,6 +19,8 @@ use crate::wire::{Bid, Claim, Draw};
 
 /// After a term, a node rests until the airtime of that term is this share of the time.
 const MAX_DUTY_PERCENT: i64 = 1;
+/// On a busy channel, each turn of the fallback order is this much longer, so that a jammed plan can be repeated.
+const TRAFFIC_DELAY_SLOTS: Slot = 3 * PERIOD_SLOTS;
 
 /// What a node does in one slot of a vacancy.
 pub enum Action {
@@ -110,7 +112,7 @@ impl Candidacy {
         }
     }
 
-    /// Returns whether this node starts in `slot` of `vacancy` as a coordinator or the guest. It has one chance, since
+    /// Returns whether this node starts in `slot` of `vacancy` as a coordinator. It has one chance, since
     /// the nodes disagree on the start of an older vacancy.
     fn is_turn_due(&self, leadership: &Leadership, vacancy: &Vacancy, slot: Slot) -> bool {
         let Some(delay_slots) =
@@ -157,7 +159,12 @@ impl Candidacy {
         };
         // Candidates whose turns have passed during the traffic start one after another.
         let is_early = !is_standby && turn.is_some_and(|(rank, _)| slot < self.traffic_slot + rank * FIRST_PLAN_SLOTS);
-        if is_disturbing || is_early {
+        // Traffic can be faked, so it only delays a turn.
+        let is_forced = turn.is_some_and(|(rank, start)| {
+            let forced_slot = start + rank * TRAFFIC_DELAY_SLOTS;
+            rank > 0 && (forced_slot..forced_slot + FIRST_PLAN_SLOTS).contains(&slot)
+        }) && leadership.tenure().is_none_or(|tenure| slot >= tenure.end);
+        if (is_disturbing || is_early) && !is_forced {
             return None;
         }
         let is_due = if is_standby { slot >= vacancy.get_recall_slot() } else { !is_ordered || turn.is_some() };

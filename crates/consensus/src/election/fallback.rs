@@ -36,6 +36,8 @@ pub struct FallbackOrder {
     key: Digest,
     /// The end of the last lease of a long term.
     service_end: Slot,
+    /// The slot by which the lottery must have led to a lease, while there is none.
+    deadline: Option<Slot>,
     /// An epoch, and the nodes that have had a term in it.
     former_leaders: (Slot, NodeSet),
 }
@@ -43,7 +45,13 @@ pub struct FallbackOrder {
 impl FallbackOrder {
     /// Returns the view of a node that joins a grid in `slot`.
     pub fn new(slot: Slot) -> Self {
-        Self { key_height: 0, key: Digest::default(), service_end: slot, former_leaders: Default::default() }
+        Self {
+            key_height: 0,
+            key: Digest::default(),
+            service_end: slot,
+            deadline: None,
+            former_leaders: Default::default(),
+        }
     }
 
     /// Loads the key of the block at `key_height`, if that has changed.
@@ -58,6 +66,11 @@ impl FallbackOrder {
         self.service_end = self.service_end.max(end);
     }
 
+    /// Sets the slot from which the order applies unless a new leader has a lease by then.
+    pub fn set_deadline(&mut self, deadline: Option<Slot>) {
+        self.deadline = deadline;
+    }
+
     /// Records that `leader` has begun a term in `slot`.
     pub fn record_term(&mut self, leader: NodeIndex, slot: Slot) {
         if slot / EPOCH_SLOTS > self.former_leaders.0 {
@@ -68,7 +81,7 @@ impl FallbackOrder {
 
     /// Returns the first slot in which the order applies.
     pub fn get_start(&self) -> Slot {
-        (self.service_end + TIMEOUT_SLOTS).next_multiple_of(PERIOD_SLOTS)
+        (self.service_end + TIMEOUT_SLOTS).min(self.deadline.unwrap_or(Slot::MAX)).next_multiple_of(PERIOD_SLOTS)
     }
 
     /// Returns whether `candidate` is so early in the order of `slot` that the others may have followed it.

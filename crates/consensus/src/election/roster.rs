@@ -16,6 +16,8 @@ pub struct Roster {
     coordinators: Vec<NodeIndex>,
     /// Those that this node has heard lately.
     online_nodes: NodeSet,
+    /// Whether they are proven to censor, so that they have no turns.
+    is_suspended: bool,
     /// The coordinators that have led, the latest first.
     last_leaders: Vec<NodeIndex>,
     /// The node that the first of them has named to succeed it.
@@ -24,9 +26,9 @@ pub struct Roster {
 
 impl Roster {
     /// Sets the ledger's `coordinators`, of which `online_nodes` were heard lately.
-    pub fn update(&mut self, coordinators: Vec<NodeIndex>, online_nodes: NodeSet) {
+    pub fn update(&mut self, coordinators: Vec<NodeIndex>, online_nodes: NodeSet, is_suspended: bool) {
         self.last_leaders.retain(|node| coordinators.contains(node));
-        (self.coordinators, self.online_nodes) = (coordinators, online_nodes);
+        (self.coordinators, self.online_nodes, self.is_suspended) = (coordinators, online_nodes, is_suspended);
     }
 
     /// Returns the ledger's list.
@@ -39,9 +41,9 @@ impl Roster {
         self.coordinators.contains(&node)
     }
 
-    /// Returns whether any coordinator is online.
+    /// Returns whether any coordinator is online and has turns.
     pub fn is_active(&self) -> bool {
-        !self.online_nodes.is_empty()
+        !self.online_nodes.is_empty() && !self.is_suspended
     }
 
     /// Records the current lease or trial.
@@ -68,15 +70,14 @@ impl Roster {
     }
 
     /// Returns each candidate of a vacancy with the delay after which it may start, and the delay after the last. The
-    /// `guest` is first, and then the named successor. An offline coordinator delays no other. The `last_leader` has a
+    /// named successor is first. An offline coordinator delays no other. The `last_leader` has a
     /// turn only if it is alone, or it could keep the channel by hiding its blocks from the other coordinators.
-    pub fn list_turns(
-        &self,
-        guest: Option<NodeIndex>,
-        last_leader: Option<NodeIndex>,
-    ) -> (Vec<(NodeIndex, Slot)>, Slot) {
+    pub fn list_turns(&self, last_leader: Option<NodeIndex>) -> (Vec<(NodeIndex, Slot)>, Slot) {
+        if self.is_suspended {
+            return Default::default();
+        }
         let successor = self.list_successors().find(|&node| Some(node) == self.successor);
-        let named_nodes = guest.into_iter().chain(successor).map(|node| (node, true));
+        let named_nodes = successor.into_iter().map(|node| (node, true));
         let others = self
             .list_rotation()
             .filter(|&node| Some(node) != successor && (Some(node) != last_leader || self.online_nodes.len() <= 1));

@@ -78,7 +78,7 @@ fn uncontested_leader_is_recalled_after_its_successor_but_never_succeeds_itself(
     add_bid(&mut leadership, 2, 8);
     assert!(offer_claim(&mut leadership, 2, 8, 402 + LOTTERY_SLOTS));
     leadership.record_release(412, false, false);
-    assert!(offer_claim(&mut leadership, 1, 9, 412));
+    assert!(offer_claim(&mut leadership, 1, 8, 412));
     assert_eq!(leadership.get_vacancy(Slot::MAX).unwrap().standby, None);
 }
 
@@ -199,7 +199,7 @@ fn node_grants_a_lease_that_nearly_a_quorum_has_granted() {
 /// Returns a follower of coordinators 0 to 4, of which 0 has just released the channel to `successor` in slot 402.
 fn create_coordinated_follower(successor: NodeIndex) -> Leadership {
     let mut leadership = Leadership::new(Timing::new(RadioParameters::DEFAULT, 7), GridTime::of_slot(400));
-    leadership.update_roster(vec![0, 1, 2, 3, 4], NodeSet::full(5));
+    leadership.update_roster(vec![0, 1, 2, 3, 4], NodeSet::full(5), false);
     let standby = Some(Standby { node: successor, recall_count: 0 });
     for (leader, start) in [(3, 50), (0, 100)] {
         assert!(leadership.adopt_lease(Lease { leader, start, standby, ..LEASE }, GridTime::of_slot(400)));
@@ -225,4 +225,55 @@ fn election_starts_only_after_the_turns_of_the_coordinators() {
     let vacancy = leadership.get_vacancy(402).unwrap();
     assert!(vacancy.get_lottery(473).is_none() && vacancy.get_lottery(480).is_some());
     assert!(!offer_claim(&mut leadership, 0, 8, 480), "the last leader has no turn");
+}
+
+#[test]
+fn node_that_has_missed_the_silence_follows_the_standby_once_its_own_lease_ends() {
+    let mut leadership = create_follower();
+    let lease = Lease { end: 520, standby: Some(Standby { node: 3, recall_count: 0 }), ..LEASE };
+    assert!(leadership.adopt_lease(lease, GridTime::of_slot(400)));
+    let claim = Claim { term: 8, start: 470, pace: LEASE.pace };
+    for (slot, is_accepted) in [(519, false), (520, true)] {
+        let time = GridTime::of_slot(slot);
+        leadership.record_frame(time, 0);
+        leadership.update(slot);
+        assert_eq!(leadership.accept_plan(3, Some(&claim), time, time), is_accepted, "slot {slot}");
+    }
+}
+
+#[test]
+fn followers_of_a_failed_trial_draw_the_same_lottery_as_the_other_nodes() {
+    let mut bystander = create_follower();
+    bystander.record_release(402, true, false);
+    bystander.update(402);
+    let mut follower = bystander.clone();
+    add_bid(&mut follower, 2, 8);
+    assert!(offer_claim(&mut follower, 2, 8, 408));
+    follower.update(420);
+    let [lottery, expected] = [follower, bystander].map(|node| node.get_vacancy(420).unwrap().get_lottery(420));
+    assert!(lottery.is_some() && lottery == expected, "{lottery:?} differs from {expected:?}");
+}
+
+#[test]
+fn public_order_applies_until_a_lease_ends_the_vacancy_that_the_lottery_has_not_filled() {
+    let mut leadership = create_follower();
+    leadership.record_release(408, true, false);
+    leadership.update(408);
+    assert_eq!([503, 504].map(|slot| leadership.is_ordered(slot)), [false, true]);
+    assert!(leadership.adopt_lease(Lease { leader: 2, start: 510, end: 600, ..LEASE }, GridTime::of_slot(520)));
+    assert!(!leadership.is_ordered(520));
+}
+
+#[test]
+fn election_follows_a_contested_coordinator_only_at_the_end_of_an_hour() {
+    for (start, is_contested, expected_leader) in
+        [(35_900, true, None), (35_900, false, Some(1)), (36_000, true, Some(1))]
+    {
+        let now = GridTime::of_slot(start + 100);
+        let mut leadership = Leadership::new(Timing::new(RadioParameters::DEFAULT, 7), now);
+        leadership.update_roster(vec![0, 1], NodeSet::full(2), false);
+        assert!(leadership.adopt_lease(Lease { leader: 0, start, end: start + 200, ..LEASE }, now));
+        leadership.record_release(start + 102, is_contested, false);
+        assert_eq!(leadership.find_next_leader(), expected_leader, "start {start}, is_contested {is_contested}");
+    }
 }

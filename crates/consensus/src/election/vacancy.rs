@@ -33,6 +33,8 @@ pub struct Vacancy {
     pub cause: VacancyCause,
     /// The next term, if this node knows the last.
     pub term: Option<u32>,
+    /// Whether the last term has had a lease, so that the nodes agree on it.
+    pub follows_lease: bool,
     /// The node that may take the channel without a lottery.
     pub standby: Option<NodeIndex>,
     /// The time in which only coordinators may start.
@@ -61,7 +63,7 @@ impl Vacancy {
         let first_start = self.get_open_slot();
         let period = slot / PERIOD_SLOTS;
         // After a complaint, nodes may disagree on the start by a whole period.
-        let has_term_draw = first_start == self.start;
+        let has_term_draw = self.follows_lease && first_start == self.start;
         if period * PERIOD_SLOTS >= first_start + if has_term_draw { LOTTERY_SLOTS + FIRST_PLAN_SLOTS } else { 0 } {
             return Some(Lottery { draw: Draw::Period(period), start: period * PERIOD_SLOTS });
         }

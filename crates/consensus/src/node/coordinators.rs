@@ -1,13 +1,17 @@
-//! Follows the ledger's coordinators, and judges their terms (rules O3 and O4).
+//! Follows the ledger's coordinators, and judges their terms (rules O3 to O6).
 
 use slotledger_core_api::CoordinatorStatus;
 use slotledger_crypto::NodeIndex;
 use slotledger_link::GridTime;
 
+use super::jobs::Computed;
 use super::state::Node;
+use crate::batch::OfferedBatch;
+use crate::election::censorship::{CensorshipMonitor, OverheardBatch};
 use crate::election::suspicion::TermId;
-use crate::timing::Slot;
-use crate::wire::Progress;
+use crate::schedule::Duty;
+use crate::timing::{SLOT_US, Slot};
+use crate::wire::{Frame, Progress, UnscheduledBatch};
 
 impl Node {
     /// Reads the coordinators from the ledger, and judges the one that leads in `slot`.
@@ -15,11 +19,46 @@ impl Node {
         let coordinators = self.chain.ledger().list_coordinators();
         let online_nodes =
             coordinators.iter().copied().filter(|&node| self.is_coordinator_online(node, slot)).collect();
-        self.grid.leadership.update_roster(coordinators, online_nodes);
+        self.review_censorship(&coordinators, slot);
+        self.grid.leadership.update_roster(coordinators, online_nodes, self.grid.censorship.is_suspended(slot));
         let term = self.find_coordinator_term(slot);
         let is_failing = term.is_some_and(|(_, start)| self.is_term_failing(start, slot));
         let is_lagging = term.is_some() && self.is_lagging();
         self.grid.suspicions.review_term(term, is_lagging, is_failing, slot, &self.timing);
+    }
+
+    /// Judges the forwarded batch in `slot`. A new list of `coordinators` starts without evidence against it.
+    fn review_censorship(&mut self, coordinators: &[NodeIndex], slot: Slot) {
+        let (roster, is_current) = (self.grid.leadership.roster(), !self.is_lagging() && self.hears_owners(slot));
+        if roster.coordinators() != coordinators {
+            self.grid.censorship = CensorshipMonitor::default();
+        }
+        self.grid.censorship.retain_batches(|offer| roster.is_active() && offer.continues(self.chain.ledger()));
+        if is_current {
+            self.grid.censorship.review_batch(slot, &self.timing);
+        }
+    }
+
+    /// Verifies the overheard `batch` of `depot`, to forward it from `due_slot` on unless it commits (rule O5).
+    pub(super) fn monitor_batch(&mut self, depot: NodeIndex, batch: &UnscheduledBatch, due_slot: Slot) {
+        if self.grid.leadership.roster().is_active()
+            && let Some(offer) = OfferedBatch::decode_unscheduled(depot, batch, self.chain.ledger(), None)
+            && !self.grid.censorship.advance_batch(depot, due_slot)
+        {
+            let batch = Box::new(OverheardBatch { offer, encoded: batch.clone(), due_slot });
+            let (ledger, signer) = (self.chain.ledger().clone(), self.signer.clone());
+            self.outbox.request_job(self.now + 10 * SLOT_US, move || {
+                Computed::OverheardBatch(batch.offer.verify_signature(&ledger, &signer.scheme).then_some(batch))
+            });
+        }
+    }
+
+    /// Returns the batch that this node forwards in its owner window in `slot`. A laggard's batches may have committed.
+    pub(super) fn build_forwarded_batch(&mut self, slot: Slot) -> Option<Frame> {
+        let (depot, batch) = self.grid.censorship.select_batch(slot, &mut self.rng)?;
+        let window = self.schedule().and_then(|schedule| schedule.find_window(GridTime::of_slot(slot), 0));
+        let is_voter = window.is_some_and(|window| window.duty == Duty::Vote);
+        (!is_voter && !self.is_lagging()).then_some(Frame::ForwardedBatch(depot, batch))
     }
 
     /// Returns whether `node` was heard lately, and does not need minutes to catch up.
@@ -69,7 +108,8 @@ impl Node {
         let (leadership, roster) = (&self.grid.leadership, self.grid.leadership.roster());
         self.find_coordinator_term(slot)
             .is_some_and(|(leader, _)| self.grid.suspicions.count_failures(leader, slot) > 0)
-            || roster.contains(self.signer.index)
+            || roster.is_active()
+                && roster.contains(self.signer.index)
                 && leadership.tenure().is_some_and(|tenure| !roster.contains(tenure.leader))
                 && self.mempool.is_recovered()
                 && !self.is_lagging()

@@ -110,6 +110,9 @@ impl Core for Node {
                     term.finish_verification(offer);
                 }
             }
+            Computed::OverheardBatch(batch) => {
+                batch.into_iter().for_each(|batch| self.grid.censorship.add_batch(*batch))
+            }
             Computed::Decoded(decoded) => self.apply_decoded(decoded),
             Computed::Sealed(sealed) => self.sealer.add_sealed(sealed),
             Computed::PairKey(peer, key) => self.pair_keys.finish_derivation(peer, key),

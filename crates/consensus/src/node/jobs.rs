@@ -14,6 +14,7 @@ use crate::catch_up::divergence::Mismatch;
 use crate::catch_up::segment::VerifiedSegment;
 use crate::chain::AttestedBlock;
 use crate::dissemination::erasure::Encoder;
+use crate::election::censorship::OverheardBatch;
 use crate::election::leadership::Support;
 use crate::mempool::sealer::Sealed;
 use crate::outbox::Outbox;
@@ -48,6 +49,7 @@ pub enum Computed {
     Ticket(Draw, Signature),
     /// Another depot's signed batch.
     Offer(Option<OfferedBatch>),
+    OverheardBatch(Option<Box<OverheardBatch>>),
     Sealed(Sealed),
     Decoded(Decoded),
     PairKey(NodeIndex, PairKey),

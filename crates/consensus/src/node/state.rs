@@ -23,6 +23,7 @@ use crate::chain::{AttestedBlock, Candidate, Chain};
 use crate::dissemination::objects::Dissemination;
 use crate::dissemination::overheard::OverheardChunks;
 use crate::election::candidacy::Candidacy;
+use crate::election::censorship::CensorshipMonitor;
 use crate::election::leadership::Leadership;
 use crate::election::suspicion::Suspicions;
 use crate::health::Health;
@@ -56,6 +57,7 @@ pub(super) struct GridState {
     pub(super) heartbeat_slot: Slot,
     pub(super) leadership: Leadership,
     pub(super) suspicions: Suspicions,
+    pub(super) censorship: CensorshipMonitor,
     pub(super) peers: Peers,
     pub(super) plan: Option<ActivePlan>,
     pub(super) own_term: Option<Box<OwnTerm>>,
@@ -84,6 +86,7 @@ impl GridState {
             heartbeat_slot: 0,
             leadership: Leadership::new(timing, now),
             suspicions: Suspicions::default(),
+            censorship: CensorshipMonitor::default(),
             peers: Peers::new(now),
             plan: None,
             own_term: None,

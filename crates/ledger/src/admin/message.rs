@@ -74,14 +74,19 @@ impl<'a> AdminMessage<'a> {
 
     /// Returns the `admin` requests to submit, in this order, at one depot.
     pub fn to_requests(&self) -> Result<Vec<EntryRequest>, AdminError> {
+        self.split_into_requests(MAX_FRAGMENT_BYTES)
+    }
+
+    /// Like [`Self::to_requests`], with at most `fragment_bytes` in each fragment.
+    pub fn split_into_requests(&self, fragment_bytes: usize) -> Result<Vec<EntryRequest>, AdminError> {
         let bytes = self.encode();
         let last_index =
-            u8::try_from((bytes.len() - 1) / MAX_FRAGMENT_BYTES).map_err(|_| AdminError::TooLarge(bytes.len()))?;
+            u8::try_from((bytes.len() - 1) / fragment_bytes).map_err(|_| AdminError::TooLarge(bytes.len()))?;
         let create_request = |(data, index): (&[u8], u8)| EntryRequest {
             fragment: Some(Fragment { index, last_index, data: data.to_vec() }),
             ..EntryRequest::new(EntryKind::Admin)
         };
-        Ok(bytes.chunks(MAX_FRAGMENT_BYTES).zip(0..=last_index).map(create_request).collect())
+        Ok(bytes.chunks(fragment_bytes).zip(0..=last_index).map(create_request).collect())
     }
 
     pub fn encode(&self) -> Vec<u8> {

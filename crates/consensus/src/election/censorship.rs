@@ -1,0 +1,138 @@
+//! Proves that the coordinators censor a depot, by evidence that liars cannot make (rules O5 and O6).
+//!
+//! A liar can hide its signed batch from the coordinators, but not the copies that honest owners forward. Any honest
+//! coordinator commits such a batch. One that stays uncommitted therefore shows that none of them leads.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use slotledger_crypto::NodeIndex;
+
+use crate::batch::OfferedBatch;
+use crate::timing::{Slot, Timing};
+use crate::wire::UnscheduledBatch;
+
+/// A node forwards at most one batch in this many rotations, so that liars cannot occupy the owner windows.
+const FORWARD_INTERVAL_ROTATIONS: Slot = 3;
+
+/// An overheard unscheduled batch with a valid signature.
+pub struct OverheardBatch {
+    pub offer: OfferedBatch,
+    /// The same batch as it goes on air.
+    pub encoded: UnscheduledBatch,
+    /// The slot from which owners forward it.
+    pub due_slot: Slot,
+}
+
+/// The uncommitted batches that one node has overheard, and its verdict on the coordinators.
+#[derive(Default)]
+pub struct CensorshipMonitor {
+    batches: BTreeMap<NodeIndex, OverheardBatch>,
+    /// The depot whose batch this node has forwarded, and the slot in which that batch proves censorship.
+    forwarded: Option<(NodeIndex, Slot)>,
+    next_forward_slot: Slot,
+    suspension_end: Slot,
+}
+
+impl CensorshipMonitor {
+    /// Returns whether the coordinators have no turns in `slot`.
+    pub fn is_suspended(&self, slot: Slot) -> bool {
+        slot < self.suspension_end
+    }
+
+    /// Returns whether a batch of `depot` is known, and if so makes it due by `due_slot`.
+    pub fn advance_batch(&mut self, depot: NodeIndex, due_slot: Slot) -> bool {
+        self.batches.get_mut(&depot).map(|batch| batch.due_slot = batch.due_slot.min(due_slot)).is_some()
+    }
+
+    /// Keeps `batch`, unless its depot has one.
+    pub fn add_batch(&mut self, batch: OverheardBatch) {
+        self.batches.entry(batch.offer.batch.depot).or_insert(batch);
+    }
+
+    /// Drops the batches for which `is_pending` fails.
+    pub fn retain_batches(&mut self, is_pending: impl Fn(&OfferedBatch) -> bool) {
+        self.batches.retain(|_, batch| is_pending(&batch.offer));
+        self.forwarded.take_if(|(depot, _)| !self.batches.contains_key(depot));
+    }
+
+    /// Returns the batch to forward in `slot`. The choice among the older ones is random, so that hostile coordinators
+    /// cannot escape by committing only the oldest.
+    pub fn select_batch(&self, slot: Slot, rng: &mut impl Rng) -> Option<(NodeIndex, UnscheduledBatch)> {
+        if self.forwarded.is_some() || slot < self.next_forward_slot {
+            return None;
+        }
+        let max_age_slots = slot.checked_sub(self.batches.values().map(|batch| batch.due_slot).min()?)?;
+        let old_batches = self.batches.iter().filter(|(_, batch)| batch.due_slot <= slot - max_age_slots / 2);
+        old_batches.choose(rng).map(|(&depot, batch)| (depot, batch.encoded.clone()))
+    }
+
+    /// Records that this node forwards the batch of `depot` in `slot`.
+    pub fn record_forward(&mut self, depot: NodeIndex, slot: Slot, timing: &Timing) {
+        let Some(batch) = self.batches.get(&depot) else { return };
+        let proof_slot = (batch.due_slot + timing.get_censorship_slots()).max(slot + timing.get_short_term_slots());
+        self.forwarded = Some((depot, proof_slot));
+        self.next_forward_slot = slot + FORWARD_INTERVAL_ROTATIONS * timing.node_count() as Slot;
+    }
+
+    /// Suspends the coordinators if the forwarded batch is overdue in `slot`. The caller must have the latest block.
+    pub fn review_batch(&mut self, slot: Slot, timing: &Timing) {
+        if let Some((depot, _)) = self.forwarded.filter(|&(_, proof_slot)| slot >= proof_slot) {
+            tracing::debug!(depot, "suspends the coordinators");
+            *self = Self { suspension_end: slot + timing.get_max_term_slots(), ..Self::default() };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+    use slotledger_crypto::Signature;
+    use slotledger_ledger::Batch;
+    use slotledger_radio::RadioParameters;
+
+    use super::*;
+
+    fn create_monitor(due_slots: &[Slot]) -> (CensorshipMonitor, Timing, ChaCha8Rng) {
+        let mut monitor = CensorshipMonitor::default();
+        for (depot, &due_slot) in (0..).zip(due_slots) {
+            let offer =
+                OfferedBatch { batch: Batch { depot, entries: Vec::new() }, first_sequence: 0, signature: None };
+            let encoded = UnscheduledBatch { sequence: 0, signature: Signature([1; _]), rows: Vec::new() };
+            monitor.add_batch(OverheardBatch { offer, encoded, due_slot });
+        }
+        (monitor, Timing::new(RadioParameters::DEFAULT, 150), ChaCha8Rng::seed_from_u64(1))
+    }
+
+    #[test]
+    fn batch_proves_censorship_only_after_this_node_has_forwarded_it() {
+        let (mut monitor, timing, _) = create_monitor(&[100]);
+        monitor.review_batch(5_000, &timing);
+        monitor.record_forward(0, 5_000, &timing);
+        monitor.review_batch(5_215, &timing);
+        assert!(!monitor.is_suspended(5_215));
+        monitor.review_batch(5_216, &timing);
+        assert_eq!([8_215, 8_216].map(|slot| monitor.is_suspended(slot)), [true, false]);
+    }
+
+    #[test]
+    fn committed_batch_proves_nothing_and_the_next_forward_waits_for_three_rotations() {
+        let (mut monitor, timing, mut rng) = create_monitor(&[100, 100]);
+        monitor.record_forward(0, 100, &timing);
+        monitor.retain_batches(|offer| offer.batch.depot != 0);
+        assert_eq!([549, 550].map(|slot| monitor.select_batch(slot, &mut rng).is_some()), [false, true]);
+        monitor.review_batch(5_000, &timing);
+        assert!(!monitor.is_suspended(5_000));
+    }
+
+    #[test]
+    fn only_the_older_due_batches_are_forwarded() {
+        let (monitor, _, mut rng) = create_monitor(&[100, 140, 160, 300]);
+        assert_eq!(monitor.select_batch(99, &mut rng), None);
+        let depots =
+            std::collections::BTreeSet::from_iter((0..40).map(|_| monitor.select_batch(200, &mut rng).unwrap().0));
+        assert_eq!(Vec::from_iter(depots), [0, 1]);
+    }
+}
