@@ -20,7 +20,7 @@ pub struct Roster {
     is_suspended: bool,
     /// The coordinators that have led, the latest first.
     last_leaders: Vec<NodeIndex>,
-    /// The node that the first of them has named to succeed it.
+    /// The node that the current leader has named to succeed it, if that is a coordinator.
     successor: Option<NodeIndex>,
 }
 
@@ -48,6 +48,7 @@ impl Roster {
 
     /// Records the current lease or trial.
     pub fn record_tenure(&mut self, tenure: &Lease) {
+        self.successor = None;
         if self.contains(tenure.leader) {
             self.last_leaders.retain(|&node| node != tenure.leader);
             self.last_leaders.insert(0, tenure.leader);

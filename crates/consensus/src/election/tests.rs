@@ -277,3 +277,11 @@ fn election_follows_a_contested_coordinator_only_at_the_end_of_an_hour() {
         assert_eq!(leadership.find_next_leader(), expected_leader, "start {start}, is_contested {is_contested}");
     }
 }
+
+#[test]
+fn successor_that_was_named_before_an_election_delays_no_returning_coordinator() {
+    let mut leadership = create_coordinated_follower(2);
+    leadership.update_roster(vec![0, 1, 2, 3, 4], NodeSet::from_iter([4]), false);
+    assert!(leadership.adopt_lease(Lease { leader: 6, start: 480, end: 560, ..LEASE }, GridTime::of_slot(490)));
+    assert_eq!(leadership.find_reserved_delay(4), Some(0));
+}
