@@ -88,7 +88,8 @@ impl Officers {
         if let Some(OpenOperation { nonce, fragments, .. }) = &self.open_operation {
             let (host, world) = (&mut simulation.hosts[usize::from(self.depot)], &mut simulation.world);
             for (index, fragment) in fragments.iter().enumerate() {
-                if host.submit_entry(world, format!("admin-{nonce}-{index}"), fragment.clone(), Some(0)).is_err() {
+                if host.submit_entry(world, format!("admin-{nonce}-{index}"), fragment.clone(), Some(0), None).is_err()
+                {
                     break;
                 }
             }

@@ -18,6 +18,12 @@ fn small_clusters_survive_random_faults() {
     check_seeds(Size::Small, 0..100);
 }
 
+/// Three of its eleven clocks are wrong, and three hostile depots report no date. Only the clerks' answers then confirm it.
+#[test]
+fn depots_with_wrong_clocks_commit_although_no_majority_confirms_the_date() {
+    check_seeds(Size::Small, [61013]);
+}
+
 #[test]
 fn no_number_of_lost_or_old_disks_forks_the_ledger() {
     check_seeds(Size::Disks, 0..60);

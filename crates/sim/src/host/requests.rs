@@ -4,8 +4,8 @@ use slotledger_core_api::{Core, SubmitError, Ticket};
 use slotledger_http_api::Role;
 use slotledger_ledger::EncodedEntry;
 use slotledger_replica::{
-    AdmissionError, Admitted, Attempt, Draft, HostClock, REVIEW_INTERVAL_US, Refusal, StaleReason, Store, Submission,
-    SubmissionState,
+    AdmissionError, Admitted, Attempt, DateAnswer, DateRefusal, Draft, HostClock, REVIEW_INTERVAL_US, Refusal,
+    StaleReason, Store, Submission, SubmissionState,
 };
 use slotledger_scenario::{Commit, Reply, SECOND_US};
 
@@ -78,29 +78,38 @@ impl Host {
         }
     }
 
+    /// Submits a row of the workload. If the node asks for today's date, the clerk states the true one.
     pub fn submit_row(
         &mut self,
         world: &mut World,
         row_index: usize,
         first_tried_height: Option<u64>,
     ) -> Result<Ticket, Refusal> {
-        self.submit_entry(world, row_index.to_string(), world.entries[row_index].clone(), first_tried_height)
+        let (id, entry) = (row_index.to_string(), world.entries[row_index].clone());
+        match self.submit_entry(world, id.clone(), entry.clone(), first_tried_height, None) {
+            Err(Refusal::Date(DateRefusal::Question(_))) => {
+                let date = world.genesis_ledger.date().add_days((world.now_us / (86_400 * SECOND_US)) as _);
+                self.submit_entry(world, id, entry, first_tried_height, date.to_string().parse().ok())
+            }
+            result => result,
+        }
     }
 
-    /// Does what `POST /v1/entries` does before it waits.
+    /// Does what `POST /v1/entries` does before it waits. `current_date` is the clerk's answer to that question.
     pub fn submit_entry(
         &mut self,
         world: &mut World,
         id: String,
         entry: EncodedEntry,
         first_tried_height: Option<u64>,
+        current_date: Option<DateAnswer>,
     ) -> Result<Ticket, Refusal> {
         let _span = self.enter_span(world);
         let clock = self.read_clock(world);
         let process = self.process.as_mut().filter(|process| !self.is_paused && process.view.is_recovered);
         let Process { node, replica, view, processor, .. } = process.ok_or(StaleReason::NotRecovered)?;
         let draft = Draft::new(view.ledger.describe_entry(&entry), String::new(), Role::Supervisor);
-        let attempt = Attempt::new(id, first_tried_height, draft);
+        let attempt = Attempt::new(id, first_tried_height, Draft { current_date, ..draft });
         let submit = |submission| processor.run_inline(world.now_us, || node.submit(clock.monotonic_us, submission));
         let result = replica.admit_request(view, &self.disk, &attempt, clock, submit);
         self.finish_inputs(world);
