@@ -188,6 +188,8 @@ impl Leader {
         let period = match context.peers.channel().has_terrain() {
             // A node that only seems offline may have no other way to reach the leader.
             true => 1,
+            // Nodes that return together should share one stream from its start.
+            false if online.iter().any(|node| context.is_far_laggard(node)) => 1,
             false if self.reach.is_clean(context) => OFFLINE_STATUS_PERIOD,
             false => 2,
         };
@@ -318,7 +320,9 @@ impl Leader {
         };
         let min_slot = context.start.slot().saturating_sub(max_age_slots);
         let recent_nodes = context.peers.filter_nodes(context.get_followers(), |peer| {
-            peer.link.active_slot() >= min_slot && !peer.link.is_absent()
+            // A depot whose entries wait may only have lost many frames in a row.
+            let is_waiting = self.reach.has_common_loss(context) && peer.progress.has_request();
+            peer.link.active_slot() >= min_slot && (is_waiting || !peer.link.is_absent())
         });
         let reporters: NodeSet = recent_nodes.difference(&voters).iter().filter(is_unreported).collect();
         let needs_summaries = self.reach.relay_ratio > 0.3 || self.pass_count > 1;
