@@ -78,7 +78,9 @@ impl Attack {
             Strategy::Spam => SPAM_MAX_LATENCY_S,
             Strategy::Withhold => DELAYED_MAX_LATENCY_S,
             Strategy::Silent | Strategy::TimeLie | Strategy::Repudiate | Strategy::Impersonate => MILD_MAX_LATENCY_S,
-            Strategy::FillContention | Strategy::FalseInline | Strategy::FalseParity => MILD_MAX_LATENCY_S,
+            Strategy::FillContention | Strategy::FalseInline | Strategy::FalseParity | Strategy::ForgeContinuations => {
+                MILD_MAX_LATENCY_S
+            }
             Strategy::FalseChunks => MILD_MAX_LATENCY_S,
             Strategy::BlameDepots => MILD_MAX_LATENCY_S,
             Strategy::Replay | Strategy::Usurp | Strategy::FalseHeight | Strategy::FalseActivity => MILD_MAX_LATENCY_S,
@@ -153,6 +155,7 @@ define_tests! {
     survives_fill_contention: FillContention,
     survives_false_inline: FalseInline,
     survives_false_parity: FalseParity,
+    survives_forge_continuations: ForgeContinuations,
     survives_false_chunks: FalseChunks,
     survives_repudiate: Repudiate,
     survives_never_finalize: NeverFinalize,

@@ -2,7 +2,12 @@
 
 use slotledger_consensus::batch::{CONTENTION_ROW_BYTES, Envelope, PAIR_KEY_DOMAIN};
 use slotledger_consensus::schedule::{Duty, Window};
-use slotledger_consensus::wire::{Fragment, Frame, InlineProposal, ObjectKind, Plan, Section, SizeClass, Symbol};
+use slotledger_consensus::timing::MAX_BODY_BYTES;
+use slotledger_consensus::wire::{
+    Continuation, Fragment, Frame, Grants, InlineProposal, ObjectKind, Plan, Section, ShortTime, SizeClass, Symbol,
+    get_hash_prefix,
+};
+use slotledger_crypto::NodeSet;
 use slotledger_link::GridTime;
 
 use super::entries::create_receipt;
@@ -60,8 +65,50 @@ impl Tactic for FillContention {
     }
 }
 
-/// As leader, sends inline proposals that some nodes cannot expand: it hides each certificate from them, and
-/// states a wrong offset for that certificate in every fourth block.
+/// After each poll of an honest leader, one member sends a continuation out of turn, where the leader's first copy would
+/// be. It grants the honest depots windows that would collide with the leader's. The members also send one in each of
+/// their own windows for parity.
+#[derive(Default)]
+pub struct ForgeContinuations {
+    plan_start: Option<GridTime>,
+}
+
+impl ForgeContinuations {
+    fn create_frame(context: &Context, start: GridTime) -> Frame {
+        let depots: NodeSet = context.get_honest_followers().iter().take(30).collect();
+        let parent = context.node.ballot().map(|ballot| get_hash_prefix(&ballot.get_latest_ledger().block_hash()));
+        let sizes = vec![SizeClass::round_up(40); depots.len()];
+        let grants = Grants { parent: parent.unwrap_or_default(), depots, sizes, copy_count: 2, ..Grants::default() };
+        Frame::Continuation(Continuation {
+            start: ShortTime::round_up(start),
+            sections: vec![Section::Batches(grants)],
+        })
+    }
+}
+
+impl Tactic for ForgeContinuations {
+    fn handle_timer(&mut self, context: &mut Context) {
+        let Some(schedule) = context.node.schedule().filter(|_| !context.is_coalition_leading()) else { return };
+        let is_turn = schedule.plan.height as usize % context.coalition.members.len() == context.coalition.get_rank();
+        let is_new = self.plan_start.replace(schedule.start) != Some(schedule.start);
+        let end = ShortTime::round_up(schedule.end).expand_near(schedule.end);
+        let start = end.max(GridTime::of_slot(end.slot()) + context.node.timing().get_owner_window_us());
+        if is_new && is_turn && schedule.plan.find_inline_proposal().is_some() {
+            let mut turn = Turn::new(start, None, MAX_BODY_BYTES);
+            turn.set_frame(Self::create_frame(context, end));
+            context.send_turn(turn);
+        }
+    }
+
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        if matches!(turn.duty, Some(Duty::Parity)) && !context.is_coalition_leading() {
+            turn.set_frame(Self::create_frame(context, turn.start));
+        }
+    }
+}
+
+/// As leader, sends inline proposals that some nodes cannot expand: it hides each certificate and continuation
+/// from them, and states a wrong offset for that certificate in every fourth block.
 pub struct FalseInline;
 
 impl Tactic for FalseInline {
@@ -78,7 +125,8 @@ impl Tactic for FalseInline {
     }
 
     fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
-        let has_certificate = context.node.schedule().is_some_and(|schedule| schedule.plan.certificate.is_some());
+        let plan = context.node.schedule().map(|schedule| &schedule.plan);
+        let has_certificate = plan.is_some_and(|plan| plan.certificate.is_some() || plan.is_continuation);
         let reveals_certificate =
             has_certificate && matches!(turn.duty, Some(Duty::Plan(_))) || turn.duty == Some(Duty::OwnCertificate);
         if context.is_leading() && reveals_certificate {

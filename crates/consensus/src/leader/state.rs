@@ -45,6 +45,9 @@ pub(crate) struct Leader {
     pub(super) published_count: usize,
     /// The certificate of the last plan that had one.
     pub(super) published_votes: Option<Aggregate>,
+    /// The last plan with its end, if a continuation may follow it.
+    pub(super) continuable_plan: Option<(Plan, GridTime)>,
+    pub(super) has_continuation_failed: bool,
     pub(super) collector: Collector,
     /// The chunks of the current plan's contention windows that have arrived.
     pub(super) contended_indexes: BTreeSet<usize>,
@@ -97,6 +100,8 @@ impl Leader {
             poll_base: Default::default(),
             published_count: 0,
             published_votes: None,
+            continuable_plan: None,
+            has_continuation_failed: false,
             collector: Collector::new(peers),
             contended_indexes: BTreeSet::new(),
             proposer: Proposer::new(era),
@@ -197,6 +202,7 @@ impl Leader {
         let own_windows =
             schedule.windows.iter().filter(|window| window.sender == context.index && !window.duty.is_shared());
         self.contended_indexes.clear();
+        self.record_plan_end(schedule);
         self.airtime_us += own_windows.map(|window| context.timing.get_window_us(window.body_bytes)).sum::<i64>();
         let poll = self.poll.as_mut().filter(|_| self.is_polling)?;
         let Some(sum) = sum else { return poll.get_certificate() };

@@ -61,8 +61,6 @@ impl Leader {
             true => self.poll.as_ref().and_then(Poll::get_certificate),
             false => self.find_unpublished_certificate(),
         };
-        self.published_count = certificate.map_or(self.published_count, |votes| votes.signers.len());
-        self.published_votes = certificate.or(self.published_votes);
         step.plan = Plan {
             leader: context.index,
             node_count: context.timing.node_count() as u16,
@@ -91,6 +89,11 @@ impl Leader {
         };
         let coverage = self.select_coverage(context, &mut step.plan);
         policy.edit_plan(context, &mut step.plan);
+        if let Some(plan) = self.shorten_plan(context, &step.plan) {
+            return Step { plan, ..step };
+        }
+        self.published_count = certificate.map_or(self.published_count, |votes| votes.signers.len());
+        self.published_votes = certificate.or(self.published_votes);
         // The transfer's own counts may each need one more byte.
         let is_crucial = step.plan.is_last || self.airtime_us == 0 && context.is_handover();
         let plan_bytes = encode(&step.plan).len() + Signature::BYTES + 2;
@@ -126,13 +129,16 @@ impl Leader {
         step
     }
 
-    /// Gives `plan` the relays that reach its audience, and sizes its repair for them (rule D5).
-    fn select_coverage(&mut self, context: &Context, plan: &mut Plan) -> Option<Coverage> {
+    /// Returns whether a node without a window in `plan` needs neither its claim nor its certificate.
+    pub(super) fn is_private(&self, context: &Context, plan: &Plan) -> bool {
         // The next proposal repeats a certificate only if that notarizes a block.
         let is_repeated = context.ballot.is_some_and(|ballot| ballot.get_new_block().is_some());
-        let is_private =
-            plan.claim.is_none() && (plan.certificate.is_none() || is_repeated && !self.is_expiry_near(context));
-        let audience = find_audience(plan).filter(|_| is_private);
+        plan.claim.is_none() && (plan.certificate.is_none() || is_repeated && !self.is_expiry_near(context))
+    }
+
+    /// Gives `plan` the relays that reach its audience, and sizes its repair for them (rule D5).
+    fn select_coverage(&mut self, context: &Context, plan: &mut Plan) -> Option<Coverage> {
+        let audience = find_audience(plan).filter(|_| self.is_private(context, plan));
         if audience.is_some() && plan.certificate.is_none() {
             remove_idle_backbones(plan);
         }

@@ -7,6 +7,7 @@
 
 mod bounds;
 mod codec;
+mod continuation;
 pub(crate) mod fields;
 mod frame;
 mod inline;
@@ -19,6 +20,7 @@ mod report;
 
 pub use bounds::{MAX_HEIGHT, MAX_SEGMENT_INDEX, MAX_SLOT, Slot};
 pub use codec::{WireError, decode, encode};
+pub use continuation::{CONTINUATION_COPY_COUNT, Continuation};
 pub use fields::Votes;
 pub use frame::*;
 pub use inline::InlineProposal;

@@ -79,6 +79,37 @@ fn fragments_in_the_owners_votes_complete_a_plan() {
     }
 }
 
+/// Delivers the first copy of a continuation with `sections`, `delay_slots` after the target's plan. Returns the plan
+/// that the target adopts for it.
+fn send_continuation(script: &mut Script, delay_slots: u32, sections: Vec<Section>) -> Option<Plan> {
+    let time = GridTime::of_slot(script.host.node.schedule().unwrap().end.slot() + delay_slots) + 50_000;
+    let start = ShortTime::round_up(time);
+    script.host.deliver_frame_at(time, &Frame::Continuation(Continuation { start, sections }));
+    script.host.node.schedule().map(|schedule| schedule.plan.clone()).filter(|plan| plan.start == start)
+}
+
+#[test]
+fn a_continuation_follows_only_a_poll_and_only_collects() {
+    let mut script = Script::new();
+    let lease = script.ensure_lease();
+    let object = encode(&Proposal { height: 2, lease: Lease { end: lease.end - 1, ..lease }, motion: Motion::Renew });
+    let (id, inline) = (compute_object_id(&object), InlineProposal::new(&object, 40, None));
+    let create_sections = || vec![Section::Contention(2)];
+    script.run_plan(Plan::default());
+    assert_eq!(send_continuation(&mut script, 1, create_sections()), None, "the last plan was no poll");
+    for (delay_slots, section) in [(4, Section::Contention(2)), (1, Section::KeepAlive(1)), (1, Section::Pause(1300))] {
+        assert!(poll_inline(&mut script, inline.clone(), id));
+        assert_eq!(send_continuation(&mut script, delay_slots, vec![section]), None);
+    }
+    assert!(poll_inline(&mut script, inline, id));
+    let plan = send_continuation(&mut script, 1, create_sections()).unwrap();
+    assert_eq!((plan.leader, plan.proposal, plan.sections), (LEADER, Some(id), create_sections()));
+    assert_eq!(send_continuation(&mut script, 1, create_sections()), None, "a poll has only one continuation");
+    let plan = send_continuation(&mut script, 11, create_sections()).expect("the target has missed a poll");
+    assert_eq!((plan.proposal, plan.relays), (None, vec![LEADER]));
+    assert_eq!(send_continuation(&mut script, 11, create_sections()), None);
+}
+
 /// Runs a plan with contention windows and grants for `depots`. Returns the target's chunks.
 fn collect_chunks(script: &mut Script, depots: NodeSet) -> Vec<Vec<u8>> {
     let parent = get_hash_prefix(&script.get_ledger().block_hash());

@@ -1,0 +1,46 @@
+//! Decides whether the plan after a poll goes out unsigned (rule G4).
+
+use super::context::Context;
+use super::state::Leader;
+use crate::schedule::{MAX_CONTINUATION_DELAY_US, Schedule};
+use crate::timing::SLOT_US;
+use crate::wire::{Continuation, Plan};
+
+/// The copies of a larger continuation take longer than the symbols of a signed plan.
+const MAX_CONTINUATION_BYTES: usize = 90;
+/// With fewer grants, a few depots that are off would look like a forged continuation.
+const MIN_SAMPLE_GRANT_COUNT: usize = 8;
+
+impl Leader {
+    /// Returns `plan` as a continuation of the last poll's plan, if it can be one. That leaves out the certificate, so
+    /// the next proposal must carry it.
+    pub(super) fn shorten_plan(&mut self, context: &Context, plan: &Plan) -> Option<Plan> {
+        let (previous, end) = self.continuable_plan.take()?;
+        let continuation = Continuation { start: plan.start, sections: plan.sections.clone() };
+        let is_suitable = !self.has_continuation_failed
+            && self.allows_parity(context)
+            // A slow disk needs the certificate early, for the reservation of the next vote (rule V6).
+            && context.vote_us < SLOT_US
+            && (0..=MAX_CONTINUATION_DELAY_US).contains(&(context.start - end))
+            && self.is_private(context, plan)
+            && !plan.is_last
+            && plan.backbones.is_empty()
+            && plan.find_grants().is_some()
+            && (plan.proposal, plan.fair_share) == (previous.proposal, previous.fair_share)
+            && continuation.count_body_bytes() <= MAX_CONTINUATION_BYTES;
+        let plan = continuation.to_plan(&previous).filter(|_| is_suitable)?;
+        Some(Schedule::new(plan, context.start, context.timing, &mut |_| context.index)?.plan)
+    }
+
+    /// Records the end of `schedule`. If most depots have ignored a continuation, an insider may have forged another,
+    /// and the rest of the term has signed plans.
+    pub(super) fn record_plan_end(&mut self, schedule: &Schedule) {
+        let plan = &schedule.plan;
+        self.continuable_plan = plan.find_inline_proposal().map(|_| (plan.clone(), schedule.end));
+        if let Some(grants) = plan.find_grants().filter(|grants| grants.depots.len() >= MIN_SAMPLE_GRANT_COUNT) {
+            let granted_bytes: usize = grants.sizes.iter().map(|size| size.to_bytes()).sum();
+            self.has_continuation_failed |=
+                plan.is_continuation && 2 * self.collector.count_collected_bytes() < granted_bytes;
+        }
+    }
+}

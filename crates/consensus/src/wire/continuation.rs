@@ -1,0 +1,60 @@
+//! The unsigned plan that follows a poll, in a single frame (rule G4).
+
+use serde::{Deserialize, Serialize};
+
+use super::codec::encode;
+use super::frame::{KIND_BYTES, SYMBOL_HEADER_BYTES};
+use super::plan::{Plan, Section, ShortTime, Transfer};
+
+/// The number of copies of a continuation. At the design loss, one node in 15,000 misses all.
+pub const CONTINUATION_COPY_COUNT: u16 = 8;
+
+/// What a plan adds to the signed plan of the poll before it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Continuation {
+    /// The start of the first copy.
+    pub start: ShortTime,
+    /// The windows after the copies.
+    pub sections: Vec<Section>,
+}
+
+impl Continuation {
+    /// Returns the size of the continuation's frame.
+    pub fn count_body_bytes(&self) -> usize {
+        KIND_BYTES + encode(self).len()
+    }
+
+    /// Returns the plan, which takes its other fields from `previous`. Returns `None` if a section needs a signature:
+    /// a continuation only collects batches and completes the poll.
+    pub fn to_plan(&self, previous: &Plan) -> Option<Plan> {
+        let is_allowed = |section: &Section| {
+            matches!(
+                section,
+                Section::Pause(_)
+                    | Section::Batches(_)
+                    | Section::Contention(_)
+                    | Section::Parity { .. }
+                    | Section::Nack(_)
+                    | Section::Forward { .. }
+                    | Section::Repair(_)
+                    | Section::Votes { uses_owner_windows: false, .. }
+                    | Section::Reports { .. }
+            )
+        };
+        // The windows of a transfer have room for a symbol's header.
+        let symbol_bytes = u8::try_from(self.count_body_bytes() - SYMBOL_HEADER_BYTES).ok()?;
+        self.sections.iter().all(is_allowed).then(|| Plan {
+            leader: previous.leader,
+            node_count: previous.node_count,
+            start: self.start,
+            height: previous.height,
+            proposal: previous.proposal,
+            fair_share: previous.fair_share,
+            relays: previous.relays.clone(),
+            transfer: Transfer { symbol_bytes, leader_count: CONTINUATION_COPY_COUNT, relay_count: 0 },
+            sections: self.sections.clone(),
+            is_continuation: true,
+            ..Plan::default()
+        })
+    }
+}
