@@ -80,6 +80,7 @@ impl ForgeContinuations {
         let sizes = vec![SizeClass::round_up(40); depots.len()];
         let grants = Grants { parent: parent.unwrap_or_default(), depots, sizes, copy_count: 2, ..Grants::default() };
         Frame::Continuation(Continuation {
+            copy_count: 1,
             start: ShortTime::round_up(start),
             sections: vec![Section::Batches(grants)],
         })

@@ -1,6 +1,7 @@
 //! Decides whether the plan after a poll goes out unsigned (rule G4).
 
 use super::context::Context;
+use super::redundancy::{CLEAN_PLAN_FAILURE_RATE, count_symbols_at};
 use super::state::Leader;
 use crate::schedule::{MAX_CONTINUATION_DELAY_US, Schedule};
 use crate::timing::SLOT_US;
@@ -16,7 +17,8 @@ impl Leader {
     /// the next proposal must carry it.
     pub(super) fn shorten_plan(&mut self, context: &Context, plan: &Plan) -> Option<Plan> {
         let (previous, end) = self.continuable_plan.take()?;
-        let continuation = Continuation { start: plan.start, sections: plan.sections.clone() };
+        let copy_count = count_symbols_at(self.reach.loss, 1, CLEAN_PLAN_FAILURE_RATE) as u8;
+        let continuation = Continuation { copy_count, start: plan.start, sections: plan.sections.clone() };
         let is_suitable = !self.has_continuation_failed
             && self.allows_parity(context)
             // A slow disk needs the certificate early, for the reservation of the next vote (rule V6).

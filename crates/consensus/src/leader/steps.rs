@@ -33,16 +33,20 @@ const DELAY_RATE: f64 = 0.02;
 const SCARCE_DELAY_RATE: f64 = 0.002;
 
 /// Returns how many receivers may miss the leader's symbols of `plan` (rule D12).
-fn get_plan_target(context: &Context, plan: &Plan) -> PlanTarget {
+fn get_plan_target(context: &Context, plan: &Plan, loss: f32) -> PlanTarget {
     let voter_count = plan.get_owner_window_voters().len();
     // A wrong fragment spoils the next few.
     if voter_count == 0 || !context.peers.suspects().is_empty() {
-        return PlanTarget { delay_rate: CLEAN_PLAN_FAILURE_RATE, fragment_count: 0 };
+        return PlanTarget { loss, delay_rate: CLEAN_PLAN_FAILURE_RATE, fragment_count: 0 };
     }
     let slot_count = voter_count / (context.timing.count_lent_windows(VOTE_BYTES) + 1);
     // Some owners are off or send a beacon.
     let fragment_count = slot_count * context.get_online_followers().len() * 9 / 10 / context.timing.node_count();
-    PlanTarget { delay_rate: if context.are_voters_scarce() { SCARCE_DELAY_RATE } else { DELAY_RATE }, fragment_count }
+    PlanTarget {
+        loss,
+        delay_rate: if context.are_voters_scarce() { SCARCE_DELAY_RATE } else { DELAY_RATE },
+        fragment_count,
+    }
 }
 
 impl Leader {
@@ -55,6 +59,7 @@ impl Leader {
             self.proposer.set_amendment(context.chain.find_attested_block().cloned());
         }
         self.reach.update_ratio(context);
+        self.reach.update_loss(context);
         self.review_poll(context);
         let mut step = self.select_step(context, policy);
         let certificate = match step.plan.is_last || self.is_expiry_near(context) {
@@ -113,8 +118,11 @@ impl Leader {
         if step.plan.find_inline_proposal().is_some() || step.plan.has_parity() {
             step.plan.transfer.leader_count += SPARE_SYMBOL_COUNT;
             if self.reach.is_clean(context) && !is_crucial {
-                step.plan.transfer =
-                    select_clean_transfer(plan_bytes, get_plan_target(context, &step.plan), context.timing);
+                step.plan.transfer = select_clean_transfer(
+                    plan_bytes,
+                    get_plan_target(context, &step.plan, self.reach.loss),
+                    context.timing,
+                );
             }
         }
         step.plan.transfer.leader_count += self.count_spare_symbols(context, &step.plan);

@@ -3,15 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::codec::encode;
-use super::frame::{KIND_BYTES, SYMBOL_HEADER_BYTES};
+use super::frame::SYMBOL_HEADER_BYTES;
 use super::plan::{Plan, Section, ShortTime, Transfer};
-
-/// The number of copies of a continuation. At the design loss, one node in 15,000 misses all.
-pub const CONTINUATION_COPY_COUNT: u16 = 8;
 
 /// What a plan adds to the signed plan of the poll before it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Continuation {
+    /// The number of copies, from 1 to 15. It shares its byte with the frame's kind.
+    pub copy_count: u8,
     /// The start of the first copy.
     pub start: ShortTime,
     /// The windows after the copies.
@@ -21,7 +20,7 @@ pub struct Continuation {
 impl Continuation {
     /// Returns the size of the continuation's frame.
     pub fn count_body_bytes(&self) -> usize {
-        KIND_BYTES + encode(self).len()
+        encode(self).len()
     }
 
     /// Returns the plan, which takes its other fields from `previous`. Returns `None` if a section needs a signature:
@@ -51,7 +50,7 @@ impl Continuation {
             proposal: previous.proposal,
             fair_share: previous.fair_share,
             relays: previous.relays.clone(),
-            transfer: Transfer { symbol_bytes, leader_count: CONTINUATION_COPY_COUNT, relay_count: 0 },
+            transfer: Transfer { symbol_bytes, leader_count: self.copy_count.into(), relay_count: 0 },
             sections: self.sections.clone(),
             is_continuation: true,
             ..Plan::default()

@@ -20,7 +20,7 @@ mod report;
 
 pub use bounds::{MAX_HEIGHT, MAX_SEGMENT_INDEX, MAX_SLOT, Slot};
 pub use codec::{WireError, decode, encode};
-pub use continuation::{CONTINUATION_COPY_COUNT, Continuation};
+pub use continuation::Continuation;
 pub use fields::Votes;
 pub use frame::*;
 pub use inline::InlineProposal;

@@ -84,7 +84,7 @@ fn fragments_in_the_owners_votes_complete_a_plan() {
 fn send_continuation(script: &mut Script, delay_slots: u32, sections: Vec<Section>) -> Option<Plan> {
     let time = GridTime::of_slot(script.host.node.schedule().unwrap().end.slot() + delay_slots) + 50_000;
     let start = ShortTime::round_up(time);
-    script.host.deliver_frame_at(time, &Frame::Continuation(Continuation { start, sections }));
+    script.host.deliver_frame_at(time, &Frame::Continuation(Continuation { copy_count: 8, start, sections }));
     script.host.node.schedule().map(|schedule| schedule.plan.clone()).filter(|plan| plan.start == start)
 }
 
