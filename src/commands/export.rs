@@ -12,7 +12,7 @@ use slotledger_records::receipt::{
 use slotledger_records::report::Month;
 
 use super::report::{TableArguments, open_archive};
-use super::{export_archive, export_register};
+use super::{export_archive, export_movements, export_register};
 use crate::connection::ConnectionArguments;
 use crate::output::print_json;
 
@@ -52,6 +52,8 @@ enum Export {
     },
     /// Print the node's households as CSV, with their sizes and home depots
     Register(export_register::Arguments),
+    /// Print all depots' stock movements from a node: one JSON page a line, each with the cursor that continues after it
+    Movements(export_movements::Arguments),
     /// Print an archive's entries as CSV, or as JSON Lines with --json
     Entries {
         #[command(flatten)]
@@ -79,6 +81,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             print_receipt(&client.get_genesis()?, fetch_receipt_source(&client, height)?, index, disclosure)
         }
         Export::Register(arguments) => export_register::run(&arguments),
+        Export::Movements(arguments) => export_movements::run(&arguments),
         Export::Entries { table, month, depot } => table.print_entries(month, depot),
     }
 }

@@ -10,6 +10,7 @@ mod date;
 mod demo;
 mod export;
 mod export_archive;
+mod export_movements;
 mod export_register;
 mod genesis;
 #[cfg(feature = "simulation")]

@@ -16,7 +16,7 @@ describeOnDevices("resupply", 1, ({ depot, node, openAs }) => {
     const row = locateRow(page, "By depot", `Depot ${depot}`);
     await waitForText(row, /200 kg 500 kg 50 kg uncollected 300 kg short, from \d/);
     await row.getByRole("img", { name: "Stock: 200 kg; Uncollected rations: 50 kg; Next rations: 450 kg" }).waitFor();
-    await page.getByLabel("Needs of the next").selectOption("60");
+    await page.getByLabel("Horizon").selectOption("60");
     const suggestion = locateRow(page, "Suggested transfers", `→ Depot ${depot}`).filter({ hasText: "750 kg rice" });
     await clickButton(suggestion, "Request");
     const sender = Number(await page.getByLabel("From depot").inputValue());

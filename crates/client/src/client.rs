@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use ureq::Agent;
 use ureq::http::Uri;
+use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 use crate::error::ClientError;
 use crate::history::History;
@@ -41,21 +42,17 @@ pub(crate) enum EarlierTries {
 impl Client {
     /// Creates a client whose history lasts as long as it and its clones do. Sends no request.
     pub fn new(url: &str, token: &str) -> Result<Self, ClientError> {
-        if !url.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("http") && uri.query().is_none()) {
+        if !url
+            .parse::<Uri>()
+            .is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")) && uri.query().is_none())
+        {
             return Err(ClientError::InvalidUrl(url.to_owned()));
         }
         if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Err(ClientError::InvalidToken);
         }
-        // The API is plain HTTP on a local network, so the token must not reach a proxy.
-        let config = Agent::config_builder()
-            .http_status_as_error(false)
-            .proxy(None)
-            .max_redirects(0)
-            .timeout_connect(Some(CONNECT_TIMEOUT))
-            .timeout_recv_body(Some(BODY_TIMEOUT));
         Ok(Self {
-            agent: config.build().new_agent(),
+            agent: create_agent(RootCerts::WebPki),
             url: url.trim_end_matches('/').to_owned(),
             authorization: format!("Bearer {token}"),
             history: Arc::new(History::open(Path::new(History::IN_MEMORY_PATH), String::new())?),
@@ -67,23 +64,34 @@ impl Client {
         })
     }
 
-    /// Creates a client whose history is in the file `history_path`. Asks the node for its chain's identifier.
+    /// [`Client::new`] and [`Client::attach_history`].
     pub fn connect(url: &str, token: &str, history_path: &Path) -> Result<Self, ClientError> {
         Self::new(url, token)?.attach_history(history_path)
     }
 
-    /// Like [`Client::connect`] and [`Client::with_deadline`], and retries while the node is busy. An address without a
-    /// listener fails at once.
-    pub fn connect_until(url: &str, token: &str, history_path: &Path, deadline: Instant) -> Result<Self, ClientError> {
-        Self::new(url, token)?.with_deadline(deadline).retry_until(deadline, |client| {
-            match client.attach_history(history_path) {
-                Err(error) if error.is_connection_refused() => Ok(Err(error)),
-                result => result.map(Ok),
-            }
+    /// Returns a client that trusts only the certificates in `pem`, instead of the public authorities.
+    pub fn with_trusted_certificates(&self, pem: &[u8]) -> Result<Self, ClientError> {
+        let certificates = Vec::from_iter(parse_pem(pem).filter_map(|item| match item {
+            Ok(PemItem::Certificate(certificate)) => Some(certificate),
+            _ => None,
+        }));
+        if certificates.is_empty() {
+            return Err(ClientError::InvalidCertificates);
+        }
+        Ok(Self { agent: create_agent(certificates.into()), ..self.clone() })
+    }
+
+    /// Like [`Client::attach_history`] and [`Client::with_deadline`], and retries while the node is busy. An address without
+    /// a listener fails at once.
+    pub fn attach_history_until(&self, history_path: &Path, deadline: Instant) -> Result<Self, ClientError> {
+        self.with_deadline(deadline).retry_until(deadline, |client| match client.attach_history(history_path) {
+            Err(error) if error.is_connection_refused() => Ok(Err(error)),
+            result => result.map(Ok),
         })?
     }
 
-    fn attach_history(&self, history_path: &Path) -> Result<Self, ClientError> {
+    /// Returns a client whose history is in the file `history_path`. Asks the node for its chain's identifier.
+    pub fn attach_history(&self, history_path: &Path) -> Result<Self, ClientError> {
         let status = self.get_status()?;
         let history = History::open(history_path, status.chain_id)?;
         history.raise_height(status.height)?;
@@ -102,7 +110,7 @@ impl Client {
 
     /// Returns a client for another node of the same chain that shares this client's history.
     pub fn switch_node(&self, url: &str, token: &str) -> Result<Self, ClientError> {
-        Ok(Self { history: Arc::clone(&self.history), ..Self::new(url, token)? })
+        Ok(Self { agent: self.agent.clone(), history: Arc::clone(&self.history), ..Self::new(url, token)? })
     }
 
     /// Returns a client that submits an entry with `source` and `previous_id`. The caller has compared it with all of the
@@ -127,4 +135,16 @@ impl Client {
     pub fn raise_height(&self, height: u64) -> Result<(), ClientError> {
         self.history.raise_height(height)
     }
+}
+
+fn create_agent(root_certificates: RootCerts) -> Agent {
+    // The API may be plain HTTP on a local network, so the token must not reach a proxy.
+    let config = Agent::config_builder()
+        .http_status_as_error(false)
+        .proxy(None)
+        .max_redirects(0)
+        .tls_config(TlsConfig::builder().root_certs(root_certificates).build())
+        .timeout_connect(Some(CONNECT_TIMEOUT))
+        .timeout_recv_body(Some(BODY_TIMEOUT));
+    config.build().new_agent()
 }

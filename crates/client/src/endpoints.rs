@@ -6,14 +6,23 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotledger_http_api::{
     AtHeight, Balances, CommitteeChanges, DateReply, DateStatement, Entries, EntryReply, Households, Lots, Messages,
-    NewNote, NodeStatus, Note, Notes, Overview, PendingProposals, Prediction, Predictions, ProposalPrediction,
-    ProvisionalChanges, Session, Signers, StockRequests, Stocktake, Transfers, Waybills,
+    MovementPage, NewNote, NodeStatus, Note, Notes, Overview, PendingProposals, Prediction, Predictions,
+    ProposalPrediction, ProvisionalChanges, Session, Signers, StockRequests, Stocktake, Transfers, Waybills,
 };
 use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView, Proposal};
 
 use crate::client::Client;
 use crate::error::ClientError;
 use crate::transport::encode_path_segment;
+
+/// Where a page of movements starts.
+#[derive(Clone, Debug)]
+pub enum FeedPosition {
+    /// After the block at this height.
+    Height(u64),
+    /// After the page with this cursor.
+    Cursor(String),
+}
 
 impl Client {
     /// Returns the node's status. A node always answers this, and sets `stale` below the highest height seen.
@@ -73,6 +82,17 @@ impl Client {
     /// Returns the messages from or for the depot with the index or name `depot`, or all.
     pub fn get_messages(&self, depot: Option<&str>) -> Result<AtHeight<Messages>, ClientError> {
         self.read("/v1/messages", &create_depot_query(depot))
+    }
+
+    /// Returns the next movements of all depots. If there is none, the node waits up to `wait_s` for one.
+    pub fn get_movements(&self, position: &FeedPosition, wait_s: u64) -> Result<MovementPage, ClientError> {
+        let parameter = match position {
+            FeedPosition::Height(height) => ("after_height", height.to_string()),
+            FeedPosition::Cursor(cursor) => ("after", cursor.clone()),
+        };
+        let page: AtHeight<MovementPage> =
+            self.parse_reply(self.send_read("/v1/movements", &[parameter], wait_s)?, 0)?;
+        Ok(page.content)
     }
 
     /// Returns the sheet for a count at the node's depot that starts now.

@@ -12,12 +12,15 @@ const DEFAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The reason why a request failed.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    /// The base URL is malformed or its scheme is not `http`.
-    #[error("url {0:?} is not of the form http://HOST:PORT")]
+    /// The base URL is malformed or its scheme is neither `http` nor `https`.
+    #[error("url {0:?} is not of the form http://HOST:PORT or https://HOST:PORT")]
     InvalidUrl(String),
     /// The token cannot be sent in an HTTP header.
     #[error("token must consist of visible ASCII characters")]
     InvalidToken,
+    /// The trusted certificates are missing or malformed.
+    #[error("expected at least one certificate in PEM format")]
+    InvalidCertificates,
     /// No complete reply arrived. The node may or may not have processed the request.
     #[error("no reply from {url}")]
     Transport {
@@ -129,6 +132,10 @@ impl ClientError {
         match self {
             Self::Refused { status: 408 | 429 | 500.., retry_after, .. } => {
                 Some(retry_after.unwrap_or(DEFAULT_RETRY_DELAY))
+            }
+            // TLS reports a certificate that it does not trust, or a peer without TLS, as invalid data.
+            Self::Transport { source: ureq::Error::Io(error), .. } if error.kind() == io::ErrorKind::InvalidData => {
+                None
             }
             Self::Transport { .. } => Some(DEFAULT_RETRY_DELAY),
             Self::History { source, .. } => {

@@ -14,6 +14,7 @@ mod submission;
 mod transport;
 
 pub use client::Client;
+pub use endpoints::FeedPosition;
 pub use error::ClientError;
 pub use slotledger_http_api::{AtHeight, Balances, EntryReply, EntryStatus, NodeStatus};
 pub use transport::encode_path_segment;

@@ -203,7 +203,8 @@ fn first_refusal_is_retried_until_the_deadline() {
     let directory = tempfile::tempdir().unwrap();
     let (url, _) = start_server(vec![create_problem_reply(503, "busy"), create_status_reply("aa", 4)]);
     let deadline = Instant::now() + Duration::from_secs(600);
-    let client = Client::connect_until(&url, TOKEN, &directory.path().join("history"), deadline).unwrap();
+    let client =
+        Client::new(&url, TOKEN).unwrap().attach_history_until(&directory.path().join("history"), deadline).unwrap();
     assert_eq!(client.get_highest_height().unwrap(), 4);
 }
 

@@ -5,6 +5,7 @@ mod blocks;
 mod date;
 mod entries;
 mod ledger;
+mod movements;
 mod notes;
 mod offline;
 mod overview;
@@ -24,6 +25,7 @@ pub use ledger::{
     AtHeight, Balances, Depots, Flags, Households, Lots, Messages, PendingProposals, ProposalPrediction,
     ProvisionalChanges, RecalledLots, Signer, Signers, StockRequests, Transfers, Waybills,
 };
+pub use movements::{FeedMovement, MovementPage};
 pub use notes::{NewNote, Note, Notes};
 pub use offline::*;
 pub use overview::{DepotSupply, ExpiringLot, ItemSupply, ItemTotal, OldWaybill, Overview, SuggestedTransfer};

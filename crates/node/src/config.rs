@@ -56,6 +56,9 @@ pub struct Config {
     /// The protocol's design switches.
     #[serde(default, skip_serializing_if = "is_default", deserialize_with = "deserialize_options")]
     pub options: Options,
+    /// If present, `listen_address` serves HTTPS instead of HTTP.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<TlsConfig>,
     /// The limits on HTTP requests.
     #[serde(default)]
     pub limits: Limits,
@@ -65,6 +68,16 @@ pub struct Config {
     /// The file that [`Config::load`] read. A running node follows the changes of its `tokens`.
     #[serde(skip)]
     pub source_path: Option<PathBuf>,
+}
+
+/// The node's identity in TLS. It is read when the node starts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    /// A PEM file with the node's certificate, followed by any intermediate ones.
+    pub certificate_file: PathBuf,
+    /// A PEM file with the certificate's private key.
+    pub key_file: PathBuf,
 }
 
 /// The limits on HTTP requests.
@@ -147,7 +160,8 @@ impl Config {
         let directory = path.parent().unwrap_or(path);
         let required_paths =
             [&mut config.genesis_file, &mut config.secret_key_file, &mut config.link_key_file, &mut config.data_dir];
-        for path in required_paths.into_iter().chain(&mut config.commit_log_file) {
+        let tls_paths = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
+        for path in required_paths.into_iter().chain(&mut config.commit_log_file).chain(tls_paths) {
             *path = directory.join(&path);
         }
         Ok(config)
@@ -211,7 +225,7 @@ fn load_key<Key: DeserializeOwned>(path: &Path) -> Result<Key, ConfigError> {
         .map_err(|error| ConfigError::invalid(path, error))
 }
 
-fn read_secret_file(path: &Path) -> Result<String, ConfigError> {
+pub(crate) fn read_secret_file(path: &Path) -> Result<String, ConfigError> {
     let to_read_error = |cause| ConfigError::Read { path: path.into(), cause };
     let mode = fs::metadata(path).map_err(to_read_error)?.permissions().mode() & 0o777;
     if mode & 0o077 != 0 {

@@ -37,7 +37,7 @@ mod trusted_committee;
 mod vote_record;
 mod write_queue;
 
-pub use config::{Config, ConfigError, Limits, Token};
+pub use config::{Config, ConfigError, Limits, TlsConfig, Token};
 pub use config_edits::{TokenError, add_token, edit_config, generate_token, revoke_token};
 pub use error::NodeError;
 pub use frame_interceptor::{FrameInterceptor, NullInterceptor};

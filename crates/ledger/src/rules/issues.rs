@@ -190,6 +190,10 @@ impl Executor<'_> {
         self.catalog.get_item(item).is_some_and(|item| item.household_limit.is_some())
     }
 
+    pub(super) fn is_limit_per_household(&self, item: ItemIndex) -> bool {
+        self.catalog.get_item(item).is_some_and(|item| item.is_limit_per_household)
+    }
+
     fn check_allowance(&self, household: &Household, line: &Line, quantity: u64) -> Result<(), Rejection> {
         match self.get_allowance(household, line.item) {
             Some(allowance) if quantity > allowance.get_remaining() => Err(Rejection::HouseholdLimit {

@@ -2,7 +2,8 @@
 
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Category, Genesis, GenesisParameters, Item, Labels, Ledger, Operation, Proposal, Registration,
+    Batch, Block, Category, EntryRequest, Genesis, GenesisParameters, Item, Labels, Ledger, OfflinePreview, Operation,
+    Proposal, Registration,
 };
 
 use crate::fixture::{Fixture, create_parameters, create_reverse};
@@ -127,4 +128,21 @@ fn officers_change_the_basis_and_a_set_back_restores_it() {
     fixture.commit_entries(fixture.ledger.committee().members().iter().map(|depot| (depot, report.clone())));
     fixture.submit_operation(Operation::SetDate(start_date)).unwrap();
     assert_eq!(fixture.get_rice_allowance(1).limit, 450);
+}
+
+#[test]
+fn offline_handover_counts_for_both_parts_of_a_household_that_has_split_since() {
+    for day_count in [0, 1] {
+        let mut fixture = create_fixture();
+        fixture.apply_operation(json!({"update": {"set_offline_counter": {"is_enabled": true}}}));
+        let request = EntryRequest { is_offline: true, ..serde_json::from_value(create_issue(1, 1)).unwrap() };
+        let mut preview = OfflinePreview::new(&fixture.ledger, 0, fixture.ledger.date());
+        let entry = preview.prepare_entry(&request, &[][..]).unwrap().unwrap();
+        fixture.set_day(day_count);
+        fixture.assert_applied(2, create_move("split_household", 1, 11, Some(4)));
+        let batches = vec![Batch { depot: 0, entries: vec![entry] }];
+        let execution = fixture.commit_block(&Block { height: fixture.ledger.height() + 1, batches });
+        assert!(execution.outcomes[0].is_applied() && execution.movements.len() == 1, "{:?}", execution.movements);
+        assert_eq!([1, 11].map(|card| get_remaining(&fixture, card)), [0, 0]);
+    }
 }

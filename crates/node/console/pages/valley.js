@@ -80,7 +80,7 @@ export function createValleyPage(context) {
     { title: "Age", render: (row) => formatCount(row.age_days, "day"), className: "number" },
   ];
   const horizonSelect = createSelect(HORIZON_DAYS.map((days) => [String(days), formatCount(days, "day")]));
-  const stock = createSupplyPanels(context, createField("Needs of the next", horizonSelect));
+  const stock = createSupplyPanels(context, createField("Horizon", horizonSelect));
   const suggestions = createSuggestionPanel(context);
   const downTable = createTable(createDepotColumns(catalog), "No depot is known to be down.", INITIAL_ROW_COUNT);
   const lotTable = createTable(lotColumns, `No lot expires within ${EXPIRY_DAYS} days.`, INITIAL_ROW_COUNT);

@@ -13,8 +13,10 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
+use tokio_util::either::Either;
 
 use super::problem::Problem;
+use super::tls::TlsServer;
 use super::write_timeout::WriteTimeout;
 use crate::config::Limits;
 
@@ -43,10 +45,12 @@ impl Drop for RefusedConnection {
 /// Serves `listener` forever.
 pub(crate) async fn serve_connections(
     listener: std::net::TcpListener,
+    tls: Option<TlsServer>,
     limits: Limits,
     router: axum::Router,
 ) -> io::Result<Infallible> {
     let mut listener = TcpListener::from_std(listener)?;
+    let tls = tls.map(Arc::new);
     let connection_limit = limits.connection_count.get();
     let write_timeout = Duration::from_secs(limits.write_timeout_s.get().into());
     let permits = Arc::new(Semaphore::new(connection_limit.into()));
@@ -64,6 +68,10 @@ pub(crate) async fn serve_connections(
             continue;
         };
         let Ok(permit) = Arc::clone(&permits).try_acquire_owned() else {
+            // A reply would need a handshake, and so the memory that the limit protects.
+            if tls.is_some() {
+                continue;
+            }
             if refused_connections.len() == MAX_REFUSED_CONNECTIONS {
                 refused_connections.pop_front();
             }
@@ -71,10 +79,18 @@ pub(crate) async fn serve_connections(
             continue;
         };
         let _ = stream.set_nodelay(true);
-        let connection =
-            builder.serve_connection(TokioIo::new(WriteTimeout::new(stream, write_timeout)), service.clone());
+        let (stream, tls) = (WriteTimeout::new(stream, write_timeout), tls.clone());
+        let (builder, service) = (builder.clone(), service.clone());
         tokio::spawn(async move {
-            if let Err(error) = connection.await {
+            let serve = async {
+                // The box keeps the state of a handshake out of each plain connection's task.
+                let stream = match &tls {
+                    Some(tls) => Either::Right(Box::new(Box::pin(tls.accept_stream(stream)).await?)),
+                    None => Either::Left(stream),
+                };
+                builder.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
+            };
+            if let Err(error) = serve.await {
                 tracing::debug!(%error, "HTTP connection failed");
             }
             drop(permit);

@@ -81,13 +81,13 @@ pub(super) struct SeriesParameters {
 #[serde(default)]
 #[into_params(parameter_in = Query)]
 pub(super) struct WaitParameters {
-    /// The number of seconds to wait for the commit. Values above 300 count as 300.
+    /// The number of seconds to wait for a commit. Values above 300 count as 300.
     #[param(minimum = 0)]
     wait_s: f64,
 }
 
 impl WaitParameters {
-    fn get_deadline(&self) -> Result<Instant, Problem> {
+    pub fn get_deadline(&self) -> Result<Instant, Problem> {
         if self.wait_s.is_nan() || self.wait_s < 0.0 {
             return Err(Problem::new(
                 StatusCode::BAD_REQUEST,

@@ -214,7 +214,7 @@ pub(super) fn describe_movements(movements: Vec<Movement>, ledger: &Ledger) -> V
     changes.map(|movement| describe_movement(movement, ledger)).collect()
 }
 
-fn describe_movement(movement: Movement, ledger: &Ledger) -> EntryMovement {
+pub(super) fn describe_movement(movement: Movement, ledger: &Ledger) -> EntryMovement {
     let Movement { item, kind, is_reversal, quantity, lot, counterparty, .. } = movement;
     let item = &ledger.catalog().items[usize::from(item)];
     EntryMovement {

@@ -10,6 +10,7 @@ mod entries;
 mod entry_reply;
 mod extract;
 mod ledger;
+mod movements;
 mod node;
 mod notes;
 mod offline_counter;
@@ -23,6 +24,7 @@ mod reply_budget;
 mod row_stream;
 mod search;
 mod stocktake;
+mod tls;
 mod tokens;
 mod write_timeout;
 
@@ -49,13 +51,18 @@ pub(crate) use self::offline_counter::describe_offline_counter;
 use self::problem::Problem;
 #[cfg(test)]
 pub(crate) use self::search::search_entries;
+pub(crate) use self::tls::TlsServer;
 use crate::shared::Shared;
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
 
 /// Serves `listener` forever.
-pub(crate) async fn serve_api(listener: TcpListener, shared: Arc<Shared>) -> io::Result<Infallible> {
-    connections::serve_connections(listener, shared.config.limits, create_router(shared)).await
+pub(crate) async fn serve_api(
+    listener: TcpListener,
+    tls: Option<TlsServer>,
+    shared: Arc<Shared>,
+) -> io::Result<Infallible> {
+    connections::serve_connections(listener, tls, shared.config.limits, create_router(shared)).await
 }
 
 fn create_router(shared: Arc<Shared>) -> Router {
@@ -87,6 +94,7 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(overview::get_overview))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_history))
+        .routes(routes!(movements::get_movements))
         .routes(routes!(blocks::get_committee_changes))
         .routes(routes!(date::get_date, date::state_date))
         .routes(routes!(offline_counter::get_offline_counter, offline_counter::update_offline_counter))

@@ -32,6 +32,10 @@ pub(super) struct ReadParameters {
 }
 
 impl ReadParameters {
+    pub fn with_min_height(min_height: u64) -> Self {
+        Self { min_height, allow_stale: false }
+    }
+
     /// Returns once the node has `min_height`, or after [`MIN_HEIGHT_TIMEOUT`].
     pub async fn wait_for_height(&self, shared: &Shared) {
         let mut views = shared.view.subscribe();

@@ -22,7 +22,9 @@ use super::index::effects::{self, Effects, Reversal};
 use super::index::history;
 use super::index::search::{self, SubmissionFilter};
 use super::index::updates::HAS_CHANGED_SPELLINGS;
-use super::rows::{IS_LAST_SENDER, StoredBlock, select_submissions, select_variable, strip_checksum};
+use super::rows::{
+    HEIGHT_WITHOUT_MOVEMENTS, IS_LAST_SENDER, StoredBlock, select_submissions, select_variable, strip_checksum,
+};
 use super::running_time::select_untimed_entry_time;
 
 /// The number of unmatched entries that one request is compared with, while other requests wait.
@@ -78,6 +80,12 @@ impl Reader {
         run_in_directory(&self.directory, || {
             block.ok_or_else(|| StorageFault::Corrupt(format!("block {height} is missing")))
         })
+    }
+
+    /// Returns the last height whose block was stored without its movements, or 0.
+    pub fn get_height_without_movements(&self) -> Result<u64, StorageError> {
+        let select = || select_variable(&self.connection, HEIGHT_WITHOUT_MOVEMENTS);
+        Ok(run_in_directory(&self.directory, select)?.unwrap_or(0))
     }
 
     /// Rebuilds the header of `stored` and checks it against the block hash.

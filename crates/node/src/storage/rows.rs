@@ -1,11 +1,11 @@
 //! The values in the database's `data` columns. SQLite has no checksums of its own, so each value carries one.
 
 use rusqlite::{Connection, OptionalExtension, Params};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Commit, Ticket};
 use slotledger_crypto::Digest;
-use slotledger_ledger::{BlockSalt, CertifiedBlock, Outcome};
+use slotledger_ledger::{BlockSalt, CertifiedBlock, Date, Movement, Outcome};
 use slotledger_replica::{Submission, SubmissionContext};
 
 use super::error::StorageFault;
@@ -59,9 +59,25 @@ pub(crate) struct StoredBlock {
     /// The one field of the header that only an execution can compute.
     pub effects_hash: Digest,
     pub salt: Option<BlockSalt>,
+    /// Absent if the block has no movement, or is not above [`HEIGHT_WITHOUT_MOVEMENTS`].
+    pub effects: Option<BlockEffects>,
     /// The outcomes other than "applied", by ascending entry index.
     rejections: Vec<(usize, Outcome)>,
 }
+
+/// What the feed of movements needs of a block's execution.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BlockEffects {
+    pub date: Date,
+    /// By batch, the sequence number of its first entry.
+    pub first_sequences: Vec<u64>,
+    pub movements: Vec<Movement>,
+}
+
+/// Precedes [`BlockEffects`]. Neither a salt nor a block starts with it.
+const EFFECTS_MARKER: u8 = 0xfe;
+/// The variable with the last height that a format before version 6 stored.
+pub(super) const HEIGHT_WITHOUT_MOVEMENTS: &str = "height_without_movements";
 
 impl StoredBlock {
     pub fn get_outcome(&self, entry_index: usize) -> &Outcome {
@@ -72,20 +88,31 @@ impl StoredBlock {
     pub(super) fn encode_row(commit: &Commit) -> Vec<u8> {
         let rejections: Vec<_> =
             commit.outcomes.iter().enumerate().filter(|(_, outcome)| **outcome != Outcome::Applied).collect();
-        Self::encode_fields(&commit.block, commit.header.effects_hash, commit.salt, &rejections)
+        let effects = (!commit.movements.is_empty()).then(|| {
+            let batches = commit.block.block.batches.iter();
+            let first_indexes =
+                batches.scan(0, |index, batch| Some(std::mem::replace(index, *index + batch.entries.len())));
+            let first_sequences = first_indexes.map(|index| commit.sequences[index]).collect();
+            BlockEffects { date: commit.date, first_sequences, movements: commit.movements.clone() }
+        });
+        Self::encode_fields(&commit.block, commit.header.effects_hash, commit.salt, effects.as_ref(), &rejections)
     }
 
     pub(super) fn to_row(&self) -> Vec<u8> {
-        Self::encode_fields(&self.block, self.effects_hash, self.salt, &self.rejections)
+        Self::encode_fields(&self.block, self.effects_hash, self.salt, self.effects.as_ref(), &self.rejections)
     }
 
     fn encode_fields(
         block: &CertifiedBlock,
         effects_hash: Digest,
         salt: Option<BlockSalt>,
+        effects: Option<&BlockEffects>,
         rejections: &[(usize, impl Serialize)],
     ) -> Vec<u8> {
         let mut bytes = postcard::to_stdvec(&(effects_hash, rejections)).expect("outcomes are serializable");
+        if let Some(effects) = effects {
+            bytes = postcard::to_extend(&(EFFECTS_MARKER, effects), bytes).expect("movements are serializable");
+        }
         bytes.extend(BlockSalt::encode_prefix(salt));
         bytes.extend(block.to_bytes());
         append_checksum(&block.block.height.to_le_bytes(), bytes)
@@ -95,8 +122,20 @@ impl StoredBlock {
         strip_checksum(&height.to_le_bytes(), data)
             .and_then(|bytes| {
                 let ((effects_hash, rejections), block_bytes) = postcard::take_from_bytes(bytes).ok()?;
+                let (effects, block_bytes) = match block_bytes {
+                    [EFFECTS_MARKER, rest @ ..] => {
+                        postcard::take_from_bytes(rest).map(|(it, rest)| (Some(it), rest)).ok()?
+                    }
+                    _ => (None, block_bytes),
+                };
                 let (salt, block_bytes) = BlockSalt::split_prefix(block_bytes);
-                Some(Self { block: CertifiedBlock::from_bytes(block_bytes).ok()?, effects_hash, salt, rejections })
+                Some(Self {
+                    block: CertifiedBlock::from_bytes(block_bytes).ok()?,
+                    effects_hash,
+                    salt,
+                    effects,
+                    rejections,
+                })
             })
             .ok_or_else(|| StorageFault::Corrupt(format!("block {height} fails its checksum")))
     }

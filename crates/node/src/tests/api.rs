@@ -16,7 +16,8 @@ use super::storage::create_depot_with_history;
 use crate::decode_history;
 
 const LARGE_REPLY_PATH: &str = "/v1/blocks/1?allow_stale=true";
-const READ_PATHS: [&str; 19] = [
+const READ_PATHS: [&str; 20] = [
+    "/v1/movements",
     "/v1/requests",
     "/v1/messages",
     "/v1/overview",

@@ -65,6 +65,7 @@ pub fn create_config(directory: &Path, genesis: &Genesis, index: NodeIndex, medi
         sx1262: None,
         radio: Default::default(),
         commit_log_file: None,
+        tls: None,
         has_clock_chip: None,
         options: Default::default(),
         limits: Limits::default(),

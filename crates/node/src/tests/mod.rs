@@ -15,6 +15,7 @@ mod hidden_rows;
 mod imported_rows;
 mod messages;
 mod migration;
+mod movements;
 mod notes;
 mod persister;
 mod predictions;

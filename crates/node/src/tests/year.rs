@@ -8,7 +8,7 @@ use slotledger_core_api::{Commit, OwnEntry, Resolution};
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::{
     Batch, Beneficiary, Block, Certificate, CertifiedBlock, EncodedEntry, Entry, Genesis, GenesisParameters, Ledger,
-    Line, REGISTER_INDEX_BASE, Registration,
+    Line, MAX_MESSAGE_BYTES, Message, REGISTER_INDEX_BASE, Registration, StockRequest,
 };
 use slotledger_replica::{ChainStep, Submission, SubmissionState, WriteBatch};
 
@@ -60,6 +60,12 @@ fn generate_block(ledger: &Ledger, block_index: usize, rng: &mut ChaCha8Rng) -> 
             0,
             Entry::Reverse { sequence: ledger.get_next_sequence(0) - 1, reason: None, ignores_later_counts: false },
         ));
+    }
+    if block_index == BUSY_BLOCKS_PER_DAY + 1 {
+        let (text, lines) = ("x".repeat(MAX_MESSAGE_BYTES), vec![Line { item: 5, quantity: 100, lot: None }]);
+        let (message, request) = (Message { text, counterparty: None }, StockRequest { lines, counterparty: None });
+        let daily_entries = [Entry::Message(message), Entry::StockRequest(request)];
+        entries.extend((0..DEPOT_COUNT).flat_map(|depot| daily_entries.clone().map(|entry| (depot, entry))));
     }
     while block_index < BUSY_BLOCKS_PER_DAY && entries.len() < ENTRIES_PER_BLOCK {
         entries.extend(generate_entries(rng));

@@ -109,6 +109,10 @@ impl Executor<'_> {
                 change.height > collection.base_height.into() && self.get_change_date(&change) < collection.period.end;
             let Some(departure) = change.departure.filter(|_| is_unseen) else { continue };
             let Some(share) = shares.get_mut(&departure.source) else { continue };
+            // A ration per household is not divided. Those who have left share its charge by the usual rule.
+            if self.is_limit_per_household(collection.item) && departure.remaining_size > 0 {
+                continue;
+            }
             // The carry-over of earlier collections rounds up, so the sum of both stays within each allowance.
             let old_size = u128::from(change.size) + u128::from(departure.remaining_size);
             let even_quantity = (u128::from(*share) * u128::from(change.size) / old_size) as u64;
@@ -149,12 +153,19 @@ impl Executor<'_> {
             self.find_remaining(first_card, &household, collection).map_or(0, |it| quantity.saturating_sub(it));
         // The share is that of the present members, so the usage must follow every departure of its period.
         let departure_dates = self.list_departures(&household).into_iter().map(|change| self.get_change_date(&change));
-        let last_departure_date = departure_dates.filter(|other| (date..period.end).contains(other)).max();
+        let is_divided = !self.is_limit_per_household(item);
+        let last_departure_date =
+            departure_dates.filter(|other| is_divided && (date..period.end).contains(other)).max();
         let (today, date) = (self.globals.date, last_departure_date.unwrap_or(date));
         if last_departure_date.is_some() || household.usages.len() >= MAX_DELAYED_USAGE_COUNT {
             self.globals.date = date;
         }
-        let charge = self.add_usage(&mut household, item, quantity, Some(date).filter(|_| date < self.globals.date));
+        let charge = self.add_usage(
+            &mut household,
+            item,
+            quantity,
+            Some(date).filter(|_| date < self.globals.date || !is_divided),
+        );
         self.globals.date = today;
         if excess > 0 {
             self.add_overdraw(card, &mut household, item, excess, period);

@@ -115,7 +115,7 @@ impl Executor<'_> {
                     .insert(card, Account { household, own, carried_in: 0, carried_out: 0, shared_collection: None });
             }
         }
-        if self.catalog.get_item(item).is_some_and(|item| item.is_limit_per_household) {
+        if self.is_limit_per_household(item) {
             self.share_collections(&mut accounts, item, &changes);
             return accounts;
         }
