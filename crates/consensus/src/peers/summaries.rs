@@ -1,12 +1,15 @@
 //! Builds and records summaries, in which relays repeat the reports that they heard (rules E1 and D7).
 
 use rand::Rng;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 use slotledger_link::GridTime;
 
 use super::table::{Peer, Peers};
 use crate::wire::{KIND_BYTES, Progress, Report, SizeClass, Summary, encode};
+
+/// The reports of a summary that may always contradict those that its receiver has heard.
+const MAX_CONTRADICTION_COUNT: usize = 2;
 
 impl Peers {
     /// Records the reports in `summary` that this node missed in the plan that started at `plan_start`.
@@ -29,7 +32,7 @@ impl Peers {
             let known = &self[node].progress;
             report.request > known.report().request || report.progress.is_lagging() && !known.is_lagging()
         };
-        if known.iter().filter(is_false).count() > 2 + known.len() / 8 {
+        if known.iter().filter(is_false).count() > MAX_CONTRADICTION_COUNT + known.len() / 8 {
             return false;
         }
         for (node, mut report) in unknown {
@@ -67,7 +70,11 @@ impl Peers {
                 && link.heard_slot() == Some(progress.report_time().slot())
                 && progress.report_time() > self.rounds().get_start(1)
         };
-        nodes.extend(self.filter_nodes(NodeSet::full(MAX_NODE_COUNT), misses_plans).iter());
+        // Such a node may have answered this plan since, and more contradictions would make this relay a suspect.
+        let max_count = MAX_CONTRADICTION_COUNT + nodes.len() / 16;
+        nodes.extend(
+            self.filter_nodes(NodeSet::full(MAX_NODE_COUNT), misses_plans).iter().choose_multiple(rng, max_count),
+        );
         self.pack_summary(nodes, body_bytes, rng)
     }
 

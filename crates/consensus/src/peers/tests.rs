@@ -34,6 +34,19 @@ fn summary_supplies_missed_requests_unless_it_contradicts_heard_ones() {
 }
 
 #[test]
+fn old_heartbeats_of_laggards_do_not_make_an_honest_summary_false() {
+    let (mut relay, mut leader) = (create_peers(std::iter::empty()), create_peers((0..10).map(|depot| (depot, 9))));
+    for node in 0..10 {
+        relay.record_owner(node, 5);
+        let report = Report { progress: Progress::Behind(0), ..Report::default() };
+        relay.record_report(node, report, 1, GridTime::of_slot(5), false);
+    }
+    let summary = relay.build_summary(NodeSet::new(), START, 100, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    assert!(!summary.reports.is_empty());
+    assert!(leader.record_summary(11, &summary, 1, START, START));
+}
+
+#[test]
 fn depot_whose_chunk_was_heard_is_not_blamed_for_a_dropped_batch() {
     let mut peers = create_peers((0..3).map(|depot| (depot, 9)));
     let grants = Grants { depots: NodeSet::full(3), sizes: vec![SizeClass::round_up(9); 3], ..Grants::default() };

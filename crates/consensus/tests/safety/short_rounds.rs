@@ -4,6 +4,7 @@ use slotledger_consensus::batch::{Envelope, MAC_BYTES, PAIR_KEY_DOMAIN};
 use slotledger_consensus::dissemination::erasure::{Encoder, compute_object_id, get_repair_index};
 use slotledger_consensus::statement::get_plan_message;
 use slotledger_consensus::wire::*;
+use slotledger_core_api::Core;
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet};
 use slotledger_link::GridTime;
 
@@ -54,6 +55,28 @@ fn an_aggregator_adds_its_own_vote_only_in_the_first_pass() {
         };
         let signers = script.host.frames.iter().map(list_signers).fold(NodeSet::new(), |all, set| all.union(&set));
         assert_eq!(Vec::from_iter(signers.iter()), expected);
+    }
+}
+
+#[test]
+fn an_owner_that_repeats_the_last_certificate_in_its_window_for_an_aggregate_is_no_suspect() {
+    for (tag_mask, is_suspect) in [(1, false), (0, true)] {
+        let mut script = Script::new();
+        let lease = script.ensure_lease();
+        let object =
+            encode(&Proposal { height: 2, lease: Lease { end: lease.end - 1, ..lease }, motion: Motion::Renew });
+        let (id, reporters) = (compute_object_id(&object), NodeSet::new());
+        let sections = vec![
+            Section::Inline(InlineProposal::new(&object, 40, None)),
+            Section::Votes { voters: [3].into_iter().collect(), uses_owner_windows: false },
+            Section::Pause(800),
+            Section::Reports { reporters, aggregate_count: 1, spacing_ms: 30, summary_count: 0, summary_bytes: 0 },
+            Section::OwnerAggregates,
+        ];
+        script.send_plan(Plan { proposal: Some(id), relays: vec![TARGET], sections, ..Plan::default() }, LEADER);
+        script.host.deliver_in_window(2, &Frame::Aggregate(id[0] ^ tag_mask, script.sign_aggregate(&PEERS, b"last")));
+        script.finish_plan();
+        assert_eq!(script.host.node.get_status(script.host.now_us).suspects.contains(2), is_suspect);
     }
 }
 
