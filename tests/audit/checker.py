@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 
-from . import ledger_checks, submission_checks, timing_checks
+from . import ledger_checks, offline_checks, submission_checks, timing_checks
 from .history import History, Observations
 
 Check = Callable[[History], Observations]
@@ -24,6 +24,8 @@ CHECKS: list[Check] = [
     submission_checks.check_completion,
     submission_checks.check_questions,
     submission_checks.check_refusals,
+    offline_checks.check_offline_bookings,
+    offline_checks.check_offline_allowances,
     timing_checks.check_deadline,
     timing_checks.check_admission,
     timing_checks.check_outage_recovery,

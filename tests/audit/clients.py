@@ -7,7 +7,7 @@ from typing import TextIO
 
 import aiohttp
 
-from .formats import ENTRIES_PATH, Endpoint, Exchange, Json
+from .formats import ENTRIES_PATH, OFFLINE_COUNTER_PATH, Endpoint, Exchange, Json
 
 RECORDED_HEADERS = ("content-type", "retry-after", "slotledger-height")
 # These fields of a status list every depot, and no check reads them.
@@ -33,11 +33,11 @@ class Transport:
     async def send_request(
         self, client: str, node: Endpoint, path: str, query: Json, body: Json | None, is_authorized: bool
     ) -> Exchange:
-        """Send a POST if there is a `body`, and otherwise a GET."""
+        """Send a POST or a PUT if there is a `body`, and otherwise a GET."""
         exchange = Exchange(client, node.index, path, query, body, is_authorized, self.get_time_s(), 0, None, {}, {})
         try:
             async with self.session.request(
-                "GET" if body is None else "POST",
+                "GET" if body is None else "PUT" if path == OFFLINE_COUNTER_PATH else "POST",
                 node.url + path,
                 params=query,
                 json=body,
@@ -81,7 +81,7 @@ class Client:
 
 async def wait_after_refusal(exchange: Exchange) -> bool:
     """If `exchange` has to be repeated, wait as long as the node asked and return True."""
-    if not exchange.is_unanswered() and exchange.status not in (429, 503):
+    if not exchange.is_unanswered() and exchange.status not in (429, 503) and not exchange.awaits_resend():
         return False
     await asyncio.sleep(float(exchange.headers.get("retry-after", RETRY_DELAY_S)))
     return True

@@ -13,6 +13,8 @@ FaultKind = Literal["crash", "wipe", "rollback", "pause", "cut_off", "slow_disk"
 
 DISK_LOSS_KINDS: tuple[FaultKind, ...] = ("wipe", "rollback")
 ENTRIES_PATH = "/v1/entries"
+OFFLINE_COUNTER_PATH = "/v1/offline-counter"
+OFFLINE_CLIENT = "offline-counter"
 PROPOSALS_PATH = "/v1/admin/proposals"
 COMMITTEE_CHANGES_PATH = "/v1/committee/changes"
 CONTENT_FIELDS = (
@@ -54,12 +56,16 @@ class Exchange:
         """Return whether a POST may have been accepted although no reply says so."""
         return self.status in (None, 504)
 
+    def awaits_resend(self) -> bool:
+        """Return whether the node has refused a home household, since devices may hold handovers that it has lost."""
+        return self.status == 409 and "every device has resent" in self.reply["detail"]
+
     def get_question(self) -> Json | None:
         return self.reply.get("question") if self.status == 422 else None
 
     def get_node_height(self) -> int | None:
         """Return the height that a successful reply reports for the node."""
-        if not self.is_success():
+        if not self.is_success() or self.path == OFFLINE_COUNTER_PATH:
             return None
         return int(self.headers.get("slotledger-height") or self.reply["height"])
 

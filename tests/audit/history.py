@@ -10,6 +10,7 @@ from .formats import (
     COMMITTEE_CHANGES_PATH,
     DISK_LOSS_KINDS,
     ENTRIES_PATH,
+    OFFLINE_CLIENT,
     Content,
     Exchange,
     Fault,
@@ -22,7 +23,7 @@ from .formats import (
 Observations = Iterator[tuple[bool, str]]
 
 # Nodes and the `admin submit` command create these kinds, so the record has no request for them.
-SYSTEM_KINDS = ("boot", "calendar", "admin")
+SYSTEM_KINDS = ("boot", "calendar", "acknowledgement", "admin")
 
 
 @dataclass
@@ -85,23 +86,28 @@ class History:
 
     @cached_property
     def entry_heights(self) -> dict[tuple[int, Content], list[int]]:
-        """The height of each occurrence of a depot's content in the ledger, without `SYSTEM_KINDS`."""
+        """The heights of each content of a depot in the ledger, without `SYSTEM_KINDS` and offline entries."""
         heights = defaultdict(list)
         for height, block in self.blocks.items():
             for entry in block["entries"]:
-                if entry["kind"] not in SYSTEM_KINDS:
+                if entry["kind"] not in SYSTEM_KINDS and "offline_tag" not in entry:
                     heights[entry["depot"], get_content(entry)].append(height)
         return dict(heights)
 
     @cached_property
+    def live_exchanges(self) -> list[Exchange]:
+        """All but those of the offline counters, which `offline_checks` judges."""
+        return [each for each in self.exchanges if each.client != OFFLINE_CLIENT]
+
+    @cached_property
     def posts(self) -> list[Exchange]:
-        return [each for each in self.exchanges if each.body is not None]
+        return [each for each in self.live_exchanges if each.body is not None]
 
     @cached_property
     def submissions(self) -> dict[tuple[int, str], Submission]:
         """The valid submissions by depot and id. A POST with other content than the first is not part of one."""
         submissions: dict[tuple[int, str], Submission] = {}
-        for exchange in self.exchanges:
+        for exchange in self.live_exchanges:
             if exchange.body is not None and is_valid_post(exchange):
                 key, content = (exchange.node, exchange.body["id"]), get_content(exchange.body)
                 submission = submissions.setdefault(key, Submission(*key, content))

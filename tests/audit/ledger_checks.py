@@ -126,7 +126,7 @@ def check_ledger_rules(history: History) -> Observations:
 def check_read_heights(history: History) -> Observations:
     """No reply is below `min_height`, and no client sees the height fall between two of its reads."""
     last_heights: dict[str, int] = {}
-    for exchange in history.exchanges:
+    for exchange in history.live_exchanges:
         if (height := exchange.get_node_height()) is not None:
             min_height = exchange.query.get("min_height", 0)
             if exchange.path.startswith(READ_PATHS):
@@ -137,7 +137,7 @@ def check_read_heights(history: History) -> Observations:
 
 def check_stale_reads(history: History) -> Observations:
     """A restarted node answers only once it has every earlier commit, or on request and marked `stale`."""
-    replies = [each for each in history.exchanges if each.is_success() and each.path != "/v1/status"]
+    replies = [each for each in history.live_exchanges if each.is_success() and each.path != "/v1/status"]
     for exchange in replies:
         if exchange.reply["stale"]:
             yield "allow_stale" in exchange.query, f"{exchange.describe_request()}: stale without allow_stale"

@@ -5,7 +5,7 @@ of its date, each count is of the present stock, a dated document precedes every
 replacements follow the officers' operations.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -18,6 +18,7 @@ from .workload import EXPIRED_DATE, LOT_GOODS, REGISTERED_CARDS, is_reversal_cou
 Key = TypeVar("Key")
 
 MAX_CARD_REPLACEMENTS = 5
+GENERATED_KINDS = ("boot", "calendar", "acknowledgement")
 
 
 @dataclass
@@ -67,6 +68,9 @@ class ModelLedger:
         self.flags: dict[tuple[int, int], tuple[int, int]] = {}
         # The position of each depot's hold on the workload's lot.
         self.holds: dict[int, tuple[int, int]] = {}
+        self.booked_tags: set[tuple[int, str]] = set()
+        # By depot, the sequence numbers of the entries that clients have submitted.
+        self.client_sequences: dict[int, list[int]] = defaultdict(list)
         self.proposals = PendingProposals()
 
     def get_household(self, card: int) -> int:
@@ -77,7 +81,10 @@ class ModelLedger:
         depot = entry["depot"]
         position = (depot, self.next_sequences[depot])
         self.next_sequences[depot] += 1
-        if (effect := self.execute_entry(entry, position)) is None:
+        if entry["kind"] not in GENERATED_KINDS:
+            self.client_sequences[depot].append(position[1])
+        execute = self.execute_offline_entry if "offline_tag" in entry else self.execute_entry
+        if (effect := execute(entry, position)) is None:
             return "rejected"
         for item, change in effect.stock.items():
             self.stock[depot, item] += change
@@ -126,6 +133,31 @@ class ModelLedger:
             case "register" | "split_household" | "merge_household":
                 return Effect() if self.register.execute_change(entry, position) else None
         raise ValueError(f"the model has no rule for {entry}")
+
+    def execute_offline_entry(self, entry: Json, position: tuple[int, int]) -> Effect | None:
+        """An offline issue applies whatever the allowance and the stock. The workload names only home households."""
+        depot, (height, number, *withdrawal) = entry["depot"], entry["offline_tag"].split("-")
+        if (key := (depot, f"{height}-{number}")) in self.booked_tags:
+            return None
+        if withdrawal:
+            effect = self.execute_scan_withdrawal(entry, *map(int, withdrawal))
+        elif "household" in entry:
+            effect = Effect(negate_counts(get_goods(entry)), entry["household"])
+            for item, change in effect.stock.items():
+                self.stock[depot, item] = max(self.stock[depot, item], -change)
+        else:
+            effect = self.execute_entry(entry, position)
+        if effect is not None:
+            self.booked_tags.add(key)
+        return effect
+
+    def execute_scan_withdrawal(self, entry: Json, queue_index: int, card: int) -> Effect | None:
+        """Reverse the entry that had `queue_index` others before it in the queue, if it has issued to `card`."""
+        depot, first_sequence = entry["depot"], entry["target_sequence"] - queue_index
+        for sequence in [each for each in self.client_sequences[depot] if each >= first_sequence][queue_index:][:1]:
+            if self.reversible_effects.get((depot, sequence), Effect()).household == self.get_household(card):
+                return self.execute_reverse(entry | {"target_sequence": sequence})
+        return None
 
     def has_stock_for(self, depot: int, effect: Effect) -> bool:
         return all(self.stock[depot, item] + change >= 0 for item, change in effect.stock.items())

@@ -4,10 +4,11 @@ import pickle
 from collections.abc import Callable
 from dataclasses import replace
 
-from . import ledger_checks, submission_checks, timing_checks
+from . import ledger_checks, offline_checks, submission_checks, timing_checks
 from .checker import CHECKS, Check
-from .formats import COMMITTEE_CHANGES_PATH, PROPOSALS_PATH, Exchange, Fault, Json
+from .formats import COMMITTEE_CHANGES_PATH, OFFLINE_CLIENT, PROPOSALS_PATH, Exchange, Fault, Json
 from .history import History, Submission
+from .workload import HOME_CARDS
 
 Mutation = Callable[[History], None]
 MUTATIONS: list[tuple[Check, Mutation]] = []
@@ -217,6 +218,25 @@ def accept_count_without_statement(history: History) -> None:
 def ask_about_an_issue(history: History) -> None:
     post = next(post for post in history.posts if post.is_success() and post.body and post.body["kind"] == "issue")
     post.status, post.reply = 422, find_first_question(history).reply
+
+
+def add_offline_handover(history: History, entry_id: str, quantity: int) -> None:
+    entry = {"kind": "issue", "item": "rice", "quantity": quantity, "household": HOME_CARDS[0], "offline_tag": "0-0"}
+    post = next(post for post in history.posts if post.status == 202)
+    reply = post.reply | {"id": entry_id, "entry": entry}
+    history.exchanges.append(replace(post, client=OFFLINE_CLIENT, node=0, reply=reply))
+
+
+@register_mutation(offline_checks.check_offline_bookings)
+def lose_offline_handover(history: History) -> None:
+    add_offline_handover(history, "lost", 1)
+
+
+@register_mutation(offline_checks.check_offline_allowances)
+def give_second_ration_offline(history: History) -> None:
+    limit = next(item["household_limit"] for item in history.genesis["items"] if item["code"] == "rice")
+    for entry_id in ("first", "second"):
+        add_offline_handover(history, entry_id, limit)
 
 
 @register_mutation(timing_checks.check_deadline)

@@ -10,7 +10,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from .formats import Endpoint
-from .workload import MAX_REGISTERED_SIZE, REGISTERED_CARDS
+from .workload import MAX_REGISTERED_SIZE, REGISTERED_CARDS, list_home_cards
 
 RETRY_DELAY_S = 2
 TIMEOUT_OPTION = "--timeout-s=10"
@@ -20,14 +20,18 @@ PROPOSAL_COMMANDS = [
     "import register.csv --proposal proposal.json",
 ]
 REGISTRATION_COMMAND = f"admin propose set-registration true --daily-count 100000 --max-size {MAX_REGISTERED_SIZE}"
+OFFLINE_COMMANDS = ["admin propose set-offline-counter true", "import homes.csv --proposal proposal.json"]
 
 
-async def run_operations(program: Path, officer_key: Path, node: Endpoint, proposal_commands: list[str]) -> None:
-    """Propose, sign and submit each operation at `node`. A command that fails, as in a stall, is repeated."""
+async def run_operations(program: Path, officer_key: Path, nodes: list[Endpoint], proposal_commands: list[str]) -> None:
+    """Propose, sign and submit each operation at node 0. A command that fails, as in a stall, is repeated."""
+    homes = (f"{card},1,{node.index}\n" for node in nodes for card in list_home_cards(node.index, len(nodes)))
+    node, home_rows = nodes[0], "".join(homes)
     for proposal_command in proposal_commands:
         with TemporaryDirectory() as directory:
             rows = "".join(f"{card},1\n" for card in REGISTERED_CARDS)
             Path(directory, "register.csv").write_text(f"card,size\n{rows}")
+            Path(directory, "homes.csv").write_text(f"card,size,home_depot\n{home_rows}")
             for arguments in (
                 proposal_command.split(),
                 ["admin", "sign", "proposal.json", "--secret-key", str(officer_key), "--output", "officer.sig"],

@@ -14,8 +14,16 @@ import aiohttp
 
 from .clients import Client, DepotClient, Transport
 from .formats import COMMITTEE_CHANGES_PATH, ENTRIES_PATH, PROPOSALS_PATH, Endpoint, Json, read_endpoints
-from .officers import PROPOSAL_COMMANDS, REGISTRATION_COMMAND, run_operations, run_program, run_publication
-from .workload import PROVISIONAL_CARDS, SHARED_CARDS, Workload, generate_arrivals
+from .officers import (
+    OFFLINE_COMMANDS,
+    PROPOSAL_COMMANDS,
+    REGISTRATION_COMMAND,
+    run_operations,
+    run_program,
+    run_publication,
+)
+from .offline_clerk import OfflineClerk
+from .workload import HOME_CARDS, PROVISIONAL_CARDS, SHARED_CARDS, Workload, generate_arrivals
 
 READER_COUNT = 8
 READ_INTERVAL_S = 0.2
@@ -43,6 +51,7 @@ class Recorder:
         self.load = load
         self.generator = random.Random(load.seed)
         self.depots = [DepotClient(node, transport) for node in nodes]
+        self.offline_clerks = [OfflineClerk(node, transport, self.workload) for node in nodes]
         self.requests: list[tuple[DepotClient, Json]] = []
 
     async def record_run(self, program: Path, officer_key: Path) -> None:
@@ -55,7 +64,11 @@ class Recorder:
             await self.wait_for_tasks("operations", background_tasks[-1:])
         print(LOAD_STARTED_LINE, flush=True)
         approvals = asyncio.create_task(self.run_approvals(program, officer_key, background_tasks[-1]))
+        counters = [asyncio.create_task(clerk.run_counter()) for clerk in self.offline_clerks]
         await self.wait_for_tasks("drain", [approvals, *await self.generate_load()])
+        for clerk in self.offline_clerks:
+            clerk.is_serving = False
+        await self.wait_for_tasks("offline counters", counters)
         await self.run_phase("retry", (depot.commit_entry(request) for depot, request in self.requests))
         height = self.transport.highest_height
         await self.run_phase("final state", (self.read_final_state(node, height) for node in self.nodes))
@@ -94,9 +107,9 @@ class Recorder:
     async def enable_all_kinds(self, program: Path, officer_key: Path) -> None:
         """Wait until the ledger has the later entry kinds, and run the operations that those need."""
         await self.wait_for_rule_version(2)
-        await run_operations(program, officer_key, self.nodes[0], PROPOSAL_COMMANDS)
+        await run_operations(program, officer_key, self.nodes, PROPOSAL_COMMANDS)
         if await self.has_rule_version(4):
-            await run_operations(program, officer_key, self.nodes[0], [REGISTRATION_COMMAND])
+            await run_operations(program, officer_key, self.nodes, [REGISTRATION_COMMAND, *OFFLINE_COMMANDS])
             self.workload.has_registration = True
         status = await Client("officers", self.transport).call_until_answered(self.nodes[0], "/v1/status", {})
         self.workload.ledger_date = status.reply["date"]
@@ -129,6 +142,8 @@ class Recorder:
             for entry in self.workload.create_entries(depot, kind, entry_count):
                 request = entry | {"id": f"audit-{len(self.requests)}"}
                 self.requests.append((self.depots[depot], request))
+                if entry["kind"] in ("issue", "basket") and "household" in entry:
+                    self.offline_clerks[depot].last_scan_id = request["id"]
                 tasks.append(asyncio.create_task(self.run_submission(self.depots[depot], request)))
         return tasks
 
@@ -154,7 +169,7 @@ class Recorder:
             if self.generator.random() < 0.5:
                 path, query["depot"] = "/v1/balances", self.generator.randrange(len(self.nodes))
             else:
-                path = f"/v1/households/{self.generator.choice([*SHARED_CARDS, *PROVISIONAL_CARDS])}"
+                path = f"/v1/households/{self.generator.choice([*SHARED_CARDS, *PROVISIONAL_CARDS, *HOME_CARDS[:20]])}"
             await client.call_node(self.generator.choice(self.nodes), path, query)
             await asyncio.sleep(READ_INTERVAL_S)
 

@@ -142,14 +142,14 @@ def get_allowed_post_statuses(history: History, post: Exchange) -> set[int]:
     statuses = {200, 202, 429, 503} | ({428} if may_need_height else set()) | ({504} if is_disk_blocked else set())
     # `check_questions` judges whether the question is due.
     statuses |= {422} if post.get_question() else set()
-    if is_disk_lost:
+    if is_disk_lost or (post.awaits_resend() and history.is_disk_lost_between(post.node, 0, post.received_s)):
         return statuses | {409}
     return statuses if submission.content == get_content(post.body) else {409, 503}
 
 
 def check_refusals(history: History) -> Observations:
     """Invalid requests get 401, 409 or 422; 429 and 503 have `Retry-After`; each error is a problem document."""
-    for exchange in history.exchanges:
+    for exchange in history.live_exchanges:
         if exchange.status is None:
             continue
         is_read = exchange.body is None

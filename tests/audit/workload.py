@@ -13,6 +13,9 @@ REGISTERED_CARDS = range(40, 140)
 SHARED_CARD_PROBABILITY = 0.1
 # Supervisors register these, and split and merge their households.
 PROVISIONAL_CARDS = range(200, 260)
+# Officers register these with one person each and a home depot, and enable the offline counter.
+HOME_CARDS = range(300, 600)
+HOME_CARD_PROBABILITY = 0.05
 MAX_REGISTERED_SIZE = 6
 TWIN_PROBABILITY = 0.01
 MAX_VISIT_ENTRIES = 5
@@ -55,6 +58,10 @@ MAX_KIND_COUNTS = {"request_stock": 8, "message": 1}
 def is_reversal_counted(entry: Json) -> bool:
     """Return whether the goods of a reversal went back before the last count. No block shows a client's answer."""
     return bool(entry["target_sequence"] % 2)
+
+
+def list_home_cards(depot: int, depot_count: int) -> range:
+    return HOME_CARDS[depot::depot_count][:2]
 
 
 def choose_weighted(weights: dict[str, int], generator: random.Random) -> str:
@@ -128,6 +135,8 @@ class Workload:
         return entries + entries[-1:] if has_twin else entries
 
     def choose_card(self) -> int:
+        if self.has_registration and self.generator.random() < HOME_CARD_PROBABILITY:
+            return self.generator.choice(list_home_cards(self.generator.randrange(self.depot_count), self.depot_count))
         if self.generator.random() < SHARED_CARD_PROBABILITY:
             return self.generator.choice(self.cards)
         return random.Random(self.generator.randrange(HOUSEHOLD_COUNT)).randrange(10**8, 10**9)

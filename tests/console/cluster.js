@@ -156,6 +156,7 @@ async function runAdminCommands(node, officerKeyPaths, cwd, operation) {
  * @property {ClusterNode[]} nodes
  * @property {(index: number) => ClusterNode} getNode
  * @property {(...operation: string[]) => Promise<void>} commitOperation Resolves once node 1 has it too.
+ * @property {(...operation: string[]) => Promise<void>} commitRemoteOperation Waits only for node 0.
  * @property {(code: string, fields: object) => Promise<void>} changeItem
  * @property {(code: string, name: string) => Promise<void>} nameItem
  * @property {() => Promise<void>} stop
@@ -187,11 +188,16 @@ export async function startCluster(nodeCount) {
   const getNode = (index) => nodes[index] ?? assert.fail(`the cluster has no node ${index}`);
   let lastOperation = Promise.resolve();
 
+  /** @type {Cluster["commitRemoteOperation"]} */
+  async function commitRemoteOperation(...operation) {
+    await runAdminCommands(getNode(0), manifest.officer_keys, await mkdtemp(join(directory, "admin-")), operation);
+  }
+
   /** @type {Cluster["commitOperation"]} */
   function commitOperation(...operation) {
     // Each proposal needs the nonce that follows the previous one.
     lastOperation = lastOperation.then(async () => {
-      await runAdminCommands(getNode(0), manifest.officer_keys, await mkdtemp(join(directory, "admin-")), operation);
+      await commitRemoteOperation(...operation);
       const { height } = await getNode(0).sendRequest("status");
       await waitUntil(() => getNode(1).sendRequest(`catalog?min_height=${height}`));
     });
@@ -211,6 +217,7 @@ export async function startCluster(nodeCount) {
     nodes,
     getNode,
     commitOperation,
+    commitRemoteOperation,
     changeItem,
     nameItem: (code, name) => changeItem(code, { name }),
     async stop() {

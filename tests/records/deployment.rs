@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::{SocketAddr, UdpSocket};
+use std::path::PathBuf;
 use std::process::Output;
 use std::sync::Mutex;
 
@@ -30,17 +31,22 @@ pub struct Deployment {
 impl Deployment {
     /// Starts a ledger on `start_date` with the households in the workbook `register`.
     pub fn start(start_date: &str, register: &[u8]) -> Self {
+        Self::start_with_register(start_date, "register.xlsx", register)
+    }
+
+    /// As [`Self::start`], with a `register` in the format that `file_name` implies.
+    pub fn start_with_register(start_date: &str, file_name: &str, register: &[u8]) -> Self {
         let (directory, addresses) = (tempfile::tempdir().unwrap(), find_free_addresses(DEPOT_COUNT).unwrap());
         let nodes = (0..DEPOT_COUNT).map(|_| None).collect();
         let mut deployment = Self { nodes, medium: None, addresses, directory, questions: Mutex::default() };
         let run = |command_line: &str| expect_success(deployment.run_offline(command_line));
         deployment.write_file("catalog.toml", include_str!("../data/cooperative.toml"));
-        deployment.write_file("register.xlsx", register);
+        deployment.write_file(file_name, register);
         for stem in ["officer", "0/node", "1/node", "2/node", "3/node"] {
             run(&format!("keygen --output {stem}"));
         }
         run(&format!(
-            "genesis create --catalog catalog.toml --register register.xlsx --officers officer.pub --threshold 1 \
+            "genesis create --catalog catalog.toml --register {file_name} --officers officer.pub --threshold 1 \
              --start-date {start_date} --output . --depots 0/node.pub 1/node.pub 2/node.pub 3/node.pub"
         ));
         let medium_address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
@@ -66,10 +72,18 @@ impl Deployment {
     pub fn start_nodes(&mut self) {
         for depot in 0..DEPOT_COUNT {
             if self.nodes[depot].is_none() {
-                self.nodes[depot] = Some(self.start_process(&format!("node --config {depot}/node.toml")));
+                self.start_node(depot);
             }
         }
         (0..DEPOT_COUNT).for_each(|depot| self.wait_for_readiness(depot, true));
+    }
+
+    pub fn start_node(&mut self, depot: usize) {
+        self.nodes[depot] = Some(self.start_process(&format!("node --config {depot}/node.toml")));
+    }
+
+    pub fn get_path(&self, file_name: &str) -> PathBuf {
+        self.directory.path().join(file_name)
     }
 
     pub fn get_pid(&self, depot: usize) -> u32 {

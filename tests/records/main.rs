@@ -10,6 +10,7 @@ mod fixture;
 mod host;
 mod imports;
 mod month;
+mod offline_counter;
 mod proposals;
 mod registration;
 mod story;

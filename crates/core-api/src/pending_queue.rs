@@ -187,12 +187,18 @@ impl PendingQueue {
         }
         // More entries than this queue holds are from another process, whose boot entry is in the gap.
         self.is_last_sender &= is_sole_sender && skipped_count <= self.entries.len() as u64;
-        if self.is_last_sender {
-            let mut indexes = 0..skipped_count;
-            return self.remove_entries(|_| indexes.next().is_some());
-        }
-        let depot = self.depot;
-        self.remove_entries(|entry| entry.get_offline_tag().is_none() || ledger.is_offline_entry_booked(depot, entry))
+        // A date report that has overtaken the queue stands for no client's entry.
+        let (depot, is_last_sender) = (self.depot, self.is_last_sender);
+        let generated_count = ledger.count_generated_entries(depot, self.first_sequence - skipped_count);
+        let (mut indexes, mut client_indexes) = (0..skipped_count, generated_count..skipped_count);
+        self.remove_entries(|entry| {
+            let content = entry.decode();
+            let is_skipped = indexes.next().is_some() && (content.is_system() || client_indexes.next().is_some());
+            let is_unbooked = entry.get_offline_tag().is_some() && !ledger.is_offline_entry_booked(depot, entry);
+            // Sent again, an entry that was rejected would shift the targets of the withdrawals behind it.
+            let may_be_rejected = !matches!(content, Entry::Issue { .. });
+            if is_last_sender { is_skipped && (may_be_rejected || !is_unbooked) } else { !is_unbooked }
+        })
     }
 
     /// Returns whether the committed `entry` is the report of a hold, or one that it has replaced.

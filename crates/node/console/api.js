@@ -164,7 +164,7 @@ export class Api {
   /** @returns {Promise<Status>} */
   async getStatus() {
     const status = await this.#send("status");
-    this.#allowsStale = status.is_recovered && status.stale;
+    this.#allowsStale = status.offline_counter.is_open || (status.is_recovered && status.stale);
     return status;
   }
 
@@ -241,6 +241,19 @@ export class Api {
       first_tried_height: firstTriedHeight ?? undefined,
       repetition_check: createRepetitionCheck(entry),
     });
+  }
+
+  /**
+   * @param {NewQueueEntry} entry Its `offlineEntry` is sent, which the ledger books at most once.
+   * @returns {Promise<Submission>}
+   */
+  resendEntry({ id, offlineEntry, answers }) {
+    return this.#send("entries", { ...answers, ...offlineEntry, id });
+  }
+
+  /** @param {{is_open?: boolean, has_every_device_resent?: boolean}} update */
+  async updateOfflineCounter(update) {
+    await this.#send("offline-counter", update, "PUT");
   }
 
   /**

@@ -17,11 +17,12 @@ import {
   getSubmissionState,
   isHouseholdIssue,
   isIssue,
+  isOfflineKind,
   mayDependOn,
   multiplyLines,
 } from "./entry.js";
 import { describeError, startPolling } from "./polling.js";
-import { isFinal } from "./queue.js";
+import { isFinal, isKept } from "./queue.js";
 import { isOutage } from "./status-text.js";
 
 /** @import { Question } from "./question.js" */
@@ -117,13 +118,14 @@ export class Delivery extends EventTarget {
   async #markDelayedIssues() {
     for (const entry of this.#queue.entries) {
       const isDelayed = isOutage(this.#statusFeed.status) || Date.now() - entry.createdUnixMs > COMMIT_DEADLINE_MS;
-      if (isDelayed && !entry.wasDelayed && !isFinal(entry) && isHouseholdIssue(entry.request))
+      if (isDelayed && !entry.wasDelayed && !isFinal(entry) && !entry.offlineEntry && isHouseholdIssue(entry.request))
         await this.#updateOpenEntry(entry.id, { wasDelayed: true });
     }
   }
 
   async #sendEntries() {
     await this.#queueFlags();
+    await this.#followWithdrawals();
     let heldError;
     /** @type {EntryRequest[]} Later entries keep their order after these. A held issue has moved no goods yet. */
     const heldRequests = [];
@@ -138,6 +140,12 @@ export class Delivery extends EventTarget {
       } catch (error) {
         if (isQuestion(error)) {
           await this.#handleQuestion(entry, error.question, error.repeatedEntry);
+        } else if (isKept(entry)) {
+          // No refusal undoes a handover, so the entry stays until a node takes it.
+          heldError = error;
+          holdEntry();
+        } else if (hasStatus(error, 409) && this.#usesOfflineCounter(entry.request) && !(await this.#isCounterOpen())) {
+          return;
         } else if (error instanceof ApiError && error.status === 503 && this.#statusFeed.status?.state === "ready") {
           // The node holds an entry that depends on a doubtful date, but accepts those that do not.
           heldError = new Error(error.detail);
@@ -152,6 +160,40 @@ export class Delivery extends EventTarget {
       }
     }
     if (heldError) throw heldError;
+  }
+
+  /**
+   * @param {EntryRequest} request
+   * @returns {boolean}
+   */
+  #usesOfflineCounter(request) {
+    return this.#statusFeed.lastStatus.offline_counter.is_open && isOfflineKind(request);
+  }
+
+  /** @returns {Promise<boolean>} Whether the offline counter is open now. It closes as soon as the node commits again. */
+  async #isCounterOpen() {
+    this.#statusFeed.lastStatus = await this.#api.getStatus();
+    return this.#statusFeed.lastStatus.offline_counter.is_open;
+  }
+
+  /**
+   * @param {EntryRequest} request
+   * @returns {EntryRequest} The node knows a retry by its id, whether or not it is marked as the first try was.
+   */
+  #markOffline(request) {
+    return this.#usesOfflineCounter(request) ? { ...request, is_offline: true } : request;
+  }
+
+  /** Ends each scan whose withdrawal the node has stored, and removes the entries that are kept no longer. */
+  async #followWithdrawals() {
+    for (const entry of this.#queue.entries) {
+      const scan = entry.offlineEntry && this.#queue.entries.find(({ id }) => id === entry.request.target_id);
+      if (scan && scan.state !== "refused") {
+        await this.#queue.updateEntry(scan.id, () => ({ state: "refused", reason: "The scan was withdrawn." }));
+        if (this.#queue.entries.some(({ id }) => id === `${scan.id}-offline`)) await this.#queue.removeEntry(scan.id);
+      }
+      if (entry.isCleared && isFinal(entry)) await this.#queue.removeEntry(entry.id);
+    }
   }
 
   /** Flags the issues whose cards were reported as wrong while they were pending. */
@@ -224,6 +266,8 @@ export class Delivery extends EventTarget {
     const { id, author, firstTriedHeight } = entry;
     const submission = firstTriedHeight !== null && (await this.#api.findSubmission(id, 0));
     if (submission) return this.#recordSubmission(entry, submission);
+    if (entry.offlineEntry)
+      return entry.question ? undefined : this.#recordSubmission(entry, await this.#api.resendEntry(entry));
     // The node records the token's name with an entry, so another user must first adopt it.
     if (author !== this.#api.session.name) return;
     const prerequisite = this.#queue.entries.find((other) => other.id === entry.prerequisiteId);
@@ -239,7 +283,7 @@ export class Delivery extends EventTarget {
     if (firstTriedHeight === null && (await this.#needsCurrentRegister(entry))) return;
     // A question ends with its cause. A prediction records nothing, so the user can cancel the entry at any time.
     if (entry.question) {
-      await this.#api.predictOutcome(await this.#resolveRequest(entry), entry);
+      await this.#api.predictOutcome(this.#markOffline(await this.#resolveRequest(entry)), entry);
       return this.#recordQuestion(entry, undefined, false);
     }
 
@@ -269,6 +313,7 @@ export class Delivery extends EventTarget {
    */
   async #needsCurrentRegister({ request, isPerPerson }) {
     if (!this.#statusFeed.lastStatus.stale || request.household === undefined) return false;
+    if (this.#usesOfflineCounter(request)) return false;
     const { stale, status } = await this.#api.read(getHouseholdPath(request.household));
     return stale && (Boolean(isPerPerson) || status === "unknown");
   }
@@ -296,7 +341,8 @@ export class Delivery extends EventTarget {
    */
   async #submitEntry(entry, firstTriedHeight) {
     try {
-      await this.#recordSubmission(entry, await this.#api.submitEntry(entry, firstTriedHeight));
+      const request = this.#markOffline(entry.request);
+      await this.#recordSubmission(entry, await this.#api.submitEntry({ ...entry, request }, firstTriedHeight));
     } catch (error) {
       // After a lost disk, the node cannot tell a first try from a retry unless the client states a height.
       if (!(error instanceof ApiError && error.status === 428 && firstTriedHeight === null)) throw error;
@@ -323,9 +369,9 @@ export class Delivery extends EventTarget {
    */
   async #prepareFirstTry(entry) {
     const request = await this.#resolveRequest(entry);
-    const { reason, remainders } = await this.#api.predictOutcome(request, entry);
+    const { reason, remainders } = await this.#api.predictOutcome(this.#markOffline(request), entry);
     // A refusal that still holds is not worth a second entry's airtime.
-    if (reason && entry.isAfterRefusal)
+    if (reason && (entry.isAfterRefusal || (isIssue(request) && this.#usesOfflineCounter(request))))
       return { request, isPerPerson: false, state: "refused", reason: describeResult({ reason }), remainders };
     return { request, isPerPerson: false, warning: reason, firstTriedHeight: this.#api.getKnownHeight() };
   }
@@ -335,10 +381,25 @@ export class Delivery extends EventTarget {
    * @param {Submission} submission
    */
   async #recordSubmission(entry, submission) {
+    if (submission.entry.is_offline) return this.#recordOfflineSubmission(entry, submission);
     const lostTry = await this.#findLostTry(entry.id, submission);
     // Another device may have made an equal issue, and handed the goods over.
     const adoption = lostTry && { isAdopted: true, isRescanned: isIssue(entry.request) };
     await this.#updateOpenEntry(entry.id, { ...convertToChanges(lostTry ?? submission), ...adoption });
+  }
+
+  /**
+   * @param {QueueEntry} entry
+   * @param {Submission} submission Of the offline counter.
+   */
+  async #recordOfflineSubmission(entry, submission) {
+    const changes = { ...convertToChanges(submission), offlineEntry: submission.entry };
+    const isCopy = changes.state !== "applied" && changes.state !== "reversed";
+    if (submission.offline_outcome === "booked" && (isCopy || isIssue(entry.request))) changes.state = "booked";
+    const isFailure = !submission.offline_outcome && changes.state !== "pending" && !entry.request.target_id;
+    // Someone must book what the ledger has not.
+    const failure = isFailure && { isCleared: false, isGivenOnPaper: isIssue(entry.request) };
+    await this.#updateOpenEntry(entry.id, { ...changes, ...failure });
   }
 
   /**

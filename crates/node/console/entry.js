@@ -33,10 +33,21 @@ export function isHouseholdIssue(request) {
 
 /**
  * @param {EntryRequest} request
+ * @returns {boolean} Whether an open offline counter takes `request`.
+ */
+export function isOfflineKind(request) {
+  return (
+    isHouseholdIssue(request) || (["receive", "confirm"].includes(request.kind) && request.occurred_on !== "unknown")
+  );
+}
+
+/**
+ * @param {EntryRequest} request
  * @param {Submission} [repeatedEntry] What the node says that `request` may repeat.
  * @returns {boolean} Whether `request` waits for the result of a scan: if that is refused, `request` repeats nothing.
  */
 export function awaitsIssue(request, repeatedEntry) {
+  if (repeatedEntry?.offline_outcome) return false;
   return repeatedEntry?.status === "pending" && (isHouseholdIssue(repeatedEntry.entry) || isHouseholdIssue(request));
 }
 
@@ -64,6 +75,7 @@ export function hasWaybill({ kind, counterparty }) {
  * @returns {boolean} Whether a clerk's token cannot submit `request`.
  */
 export function needsSupervisor(request) {
+  if (request.is_offline) return false;
   return !hasWaybill(request) && !["issue", "basket", "receive", "confirm", "flag"].includes(request.kind);
 }
 

@@ -9,8 +9,9 @@
  * @property {string} author The name of the token that may submit the entry.
  * @property {number} createdUnixMs
  * @property {EntryRequest} request
- * @property {"queued" | "pending" | "applied" | "reversed" | "rejected" | "refused" | "unknown"} state The node has
- *   accepted a `pending` entry, but not a `queued` one. The ledger `rejected` an entry; the node `refused` a request.
+ * @property {"queued" | "pending" | "applied" | "reversed" | "rejected" | "refused" | "unknown" | "booked"} state The
+ *   node has accepted a `pending` entry, but not a `queued` one. The ledger `rejected` an entry; the node `refused` a
+ *   request. A `booked` entry of the offline counter is in the ledger, and had its verdict before.
  * @property {number | null} firstTriedHeight `null` until the first try.
  * @property {number} [openTryCount] The tries that the node has not refused.
  * @property {{displayedHeight: number, displayedDate?: string}} [duplicateCheck] The user cannot have seen the effect of
@@ -38,6 +39,9 @@
  * @property {DistinctFrom} [earlierIssues] All the issues that an adopted scan would have repeated.
  * @property {boolean} [wasDelayed] Whether the issue waited through an outage, in which clerks use tally sheets.
  * @property {boolean} [isGivenOnPaper] Whether the clerk has handed the goods over without a verdict.
+ * @property {EntryRequest} [offlineEntry] What the offline counter has accepted. It is sent again if the node loses it.
+ * @property {boolean} [isCleared] Whether the entry is only kept for that case, and is not displayed.
+ * @property {boolean} [isAlreadyGiven] Whether the goods of this offline issue had left before its verdict.
  * @property {boolean} [needsFlag] Whether the clerk reported a wrong card before the issue had a sequence to flag.
  */
 

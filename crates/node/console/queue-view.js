@@ -5,14 +5,14 @@ import { describeDetails, describeGoods, describeLine, describeSubject } from ".
 import { createIssueRequest, getLines, isIssue, needsSupervisor } from "./entry.js";
 import { findItem, formatQuantity, formatTime, getItemName } from "./format.js";
 import { describeError } from "./polling.js";
-import { acceptDisplayedIssues, isFinal, isRemovable } from "./queue.js";
+import { acceptDisplayedIssues, isFinal, isKept, isRemovable } from "./queue.js";
 import { getVerdict } from "./verdict.js";
 
 /** @import { Catalog, Context, Line, QueueEntry, Remainder } from "./types.js" */
 
 /** @typedef {[label: string, run: () => unknown]} Action */
 
-const SIGNAL_SYMBOLS = { wait: "…", go: "✓", check: "?", stop: "✕" };
+const SIGNAL_SYMBOLS = { wait: "…", go: "✓", offline: "!", check: "?", stop: "✕" };
 const DOUBLE_TAP_MS = 500;
 const INITIAL_CARD_COUNT = 40;
 
@@ -44,8 +44,8 @@ function renderRemainder(catalog, { item, allowance, stock }) {
  * @param {QueueEntry} entry
  * @returns {Line[]} The part of a refused issue that is within the allowance and the stock.
  */
-export function listRemainingLines({ request, remainders = [], isGivenOnPaper }) {
-  return (isGivenOnPaper ? [] : remainders)
+export function listRemainingLines({ request, remainders = [], isGivenOnPaper, isAlreadyGiven }) {
+  return (isGivenOnPaper || isAlreadyGiven ? [] : remainders)
     .filter(({ available }) => available > 0)
     .map(({ item, available }) => ({
       ...getLines(request).find((line) => line.item === item),
@@ -61,7 +61,7 @@ export function listRemainingLines({ request, remainders = [], isGivenOnPaper })
  */
 function listCommonActions({ api, queue, hasRole }, entry) {
   const { id, state, author, request, basketText, question } = entry;
-  if (state === "queued" && author !== api.session.name) {
+  if (state === "queued" && author !== api.session.name && !entry.offlineEntry) {
     if (!hasRole(needsSupervisor(request) ? "supervisor" : "clerk")) return [];
     return [["Send in my name", () => queue.updateEntry(id, () => ({ author: api.session.name }))]];
   }
@@ -92,8 +92,9 @@ function renderCard(context, entry, pageActions) {
   const offer = listRemainingLines(entry)
     .map((line) => describeLine(catalog, line))
     .join(", ");
-  const doneLabel = signal === "go" && isIssue(entry.request) ? "Handed over" : "Clear";
+  const doneLabel = (signal === "go" || signal === "offline") && isIssue(entry.request) ? "Handed over" : "Clear";
   const actions = [...pageActions, ...listCommonActions(context, entry)];
+  if (isKept(entry) && !entry.question) actions.push([doneLabel, () => queue.removeEntry(entry.id)]);
   if (isRemovable(entry)) actions.push([isFinal(entry) ? doneLabel : "Cancel", () => queue.removeEntry(entry.id)]);
   return createElement(
     "li",
@@ -173,7 +174,7 @@ export function createQueueView(context, selectEntries, listActions = () => []) 
   }
 
   function updateCards() {
-    const entries = selectEntries();
+    const entries = selectEntries().filter((entry) => !entry.isCleared || entry.question);
     // The shell explains every state but `ready`.
     const isDelayed = delivery.error && !entries.every(isFinal) && statusFeed.status?.state === "ready";
     updateText(alert, isDelayed ? `Retrying automatically. ${delivery.error}` : "");
@@ -184,7 +185,8 @@ export function createQueueView(context, selectEntries, listActions = () => []) 
     );
   }
 
-  for (const source of [queue, delivery, revalidation]) source.addEventListener("change", update, { signal });
+  for (const source of [queue, delivery, revalidation, statusFeed])
+    source.addEventListener("change", update, { signal });
   update();
   return { element: createElement("div", { className: "queue" }, alert, list, expandButton), update };
 }

@@ -32,10 +32,19 @@ export function isFinal(entry) {
 }
 
 /**
+ * @param {NewQueueEntry} entry
+ * @returns {boolean} Whether the offline counter has accepted `entry`, and no block has it yet.
+ */
+export function isKept(entry) {
+  return entry.offlineEntry !== undefined && !isFinal(entry);
+}
+
+/**
  * @param {QueueEntry} entry
  * @returns {boolean} Whether `entry` has a result, was never sent or is held back. Any other entry may still commit.
  */
 export function isRemovable(entry) {
+  if (isKept(entry)) return false;
   return isFinal(entry) ? !entry.needsFlag : entry.firstTriedHeight === null || entry.question !== undefined;
 }
 
@@ -86,7 +95,7 @@ export class Queue extends EventTarget {
     for (const entry of store.getLoggedEntries()) await queue.#insertEntry(entry);
     await queue.#write((entries, objectStore) => {
       const oldEntries = entries.filter(
-        (entry) => entry.state === "applied" && Date.now() - entry.createdUnixMs > RETENTION_MS,
+        (entry) => ["applied", "booked"].includes(entry.state) && Date.now() - entry.createdUnixMs > RETENTION_MS,
       );
       oldEntries.forEach(({ key }) => objectStore.delete(key));
     });
@@ -127,6 +136,14 @@ export class Queue extends EventTarget {
   }
 
   /**
+   * @param {QueueEntry} scan
+   * @returns {boolean} Whether the clerk has withdrawn `scan`, and the node has not refused that.
+   */
+  isBeingWithdrawn({ id, state }) {
+    return state !== "refused" && this.entries.some(({ request }) => request.target_id === id);
+  }
+
+  /**
    * @param {EntryRequest} request
    * @param {Partial<NewQueueEntry>} [fields] Override the defaults.
    * @returns {Promise<{id: string, isNew: boolean}>} If `isNew` is false, the scan selected the card's existing entry.
@@ -156,12 +173,14 @@ export class Queue extends EventTarget {
   }
 
   /**
-   * Removes the entry with `id` unless it may still commit, and the entries that cannot be sent without it.
+   * Removes the entry with `id` unless it may still commit, and the entries that cannot be sent without it. An offline
+   * entry is only hidden until it is booked.
    * @param {string} id
    */
   async removeEntry(id) {
     await this.#write((entries, store) => {
       const entry = entries.find((candidate) => candidate.id === id);
+      if (entry && isKept(entry)) store.put({ ...entry, isCleared: true, isAlreadyGiven: true });
       if (!entry || !isRemovable(entry)) return;
       const dependents = entry.state === "applied" ? [] : entries.filter((other) => other.prerequisiteId === id);
       [entry, ...dependents.filter(isRemovable)].forEach(({ key }) => store.delete(key));
@@ -225,7 +244,7 @@ export class Queue extends EventTarget {
     // The node does not count a reversed issue as a repetition, so the device's clock alone does not outdate one.
     const isOutdated = (/** @type {QueueEntry} */ entry) =>
       (entry.state !== "reversed" || (entry.ledgerDate ?? "") < this.#statusFeed.lastStatus.date) &&
-      isRemovable(entry) &&
+      (isRemovable(entry) || isKept(entry)) &&
       this.classifyVisit(entry) === "earlier";
     const visitEntries = cardEntries.filter(
       (entry) => !isOutdated(entry) && (!isRefusal(entry) || entry.isGivenOnPaper),
@@ -242,13 +261,14 @@ export class Queue extends EventTarget {
         author: scan.author,
         rescanCount: (selected.rescanCount ?? 0) + Number(isFinal(selected)),
         isRescanned: true,
+        isCleared: false,
       });
       return { id: selected.id, isNew: false };
     }
     const unclearedSequence =
       previous?.state === "applied" ? previous.submission?.sequence : previous?.unclearedSequence;
     // A refusal of goods that were given on paper stays until it is booked.
-    if (previous && !(isRefusal(previous) && previous.isGivenOnPaper)) store.delete(previous.key);
+    if (previous && !isKept(previous) && !(isRefusal(previous) && previous.isGivenOnPaper)) store.delete(previous.key);
     const answers = visitEntries.length > 0 ? acceptDisplayedIssues(visitEntries) : undefined;
     store.add({ ...scan, request: { ...scan.request, ...answers }, answers, isAfterRefusal, unclearedSequence });
     return { id: scan.id, isNew: true };

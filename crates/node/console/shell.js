@@ -104,7 +104,8 @@ export async function startShell(api, signOut, scanAlert) {
     const { status, error } = statusFeed;
     const isExplained = status?.state === "ready" || location.hash === "#network";
     const advice = status ? describeState(catalog, status).advice : error;
-    const hasPaperFallback = isOutage(status) && hasRole("clerk") && catalog.late_issues;
+    const hasPaperFallback =
+      isOutage(status) && !status?.offline_counter.is_open && hasRole("clerk") && catalog.late_issues;
     updateText(stateAlert, isExplained ? "" : hasPaperFallback ? `${advice} ${PAPER_ADVICE}` : advice);
     updateText(dateAlert, status ? describeDateConflict(catalog, status, Date.now()) : "");
     updateText(dateText, `The ledger's date is ${formatDate(statusFeed.lastStatus.date)}.`);

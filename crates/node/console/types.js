@@ -54,6 +54,8 @@
  * @property {DistinctFrom} [distinct_from]
  * @property {number | string} [after_sequence]
  * @property {number} [target_sequence]
+ * @property {boolean} [is_offline]
+ * @property {string} [target_id]
  * @property {Card} [new_card]
  * @property {number} [size]
  * @property {string} [issued_on]
@@ -85,7 +87,9 @@
  * @typedef {object} Submission
  * @property {string} id
  * @property {"pending" | "committed" | "unknown"} status
+ * @property {"hand_over" | "stored" | "booked"} [offline_outcome]
  * @property {"applied" | "rejected" | null} [outcome]
+ * @property {string | null} [rejection_code]
  * @property {string | null} [reason]
  * @property {number | null} [height]
  * @property {number | null} [sequence]
@@ -247,6 +251,16 @@
  */
 
 /**
+ * @typedef {object} OfflineCounter
+ * @property {boolean} is_enabled
+ * @property {boolean} is_open
+ * @property {boolean} can_open
+ * @property {boolean} awaits_resend
+ * @property {string | null} closed_reason
+ * @property {string} last_date
+ */
+
+/**
  * @typedef {object} Status
  * @property {number} height
  * @property {string} state
@@ -254,6 +268,7 @@
  * @property {string} date
  * @property {string | null} [depot_date]
  * @property {string | null} [date_alarm]
+ * @property {OfflineCounter} offline_counter
  * @property {string} software_version
  * @property {number} rule_version
  * @property {number} member_count

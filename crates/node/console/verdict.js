@@ -8,7 +8,8 @@ import { formatDate, formatSentence, formatTime } from "./format.js";
 
 /**
  * @typedef {object} Verdict
- * @property {"wait" | "go" | "check" | "stop"} signal `check` needs the user's judgement.
+ * @property {"wait" | "go" | "offline" | "check" | "stop"} signal `check` needs the user's judgement. `offline` is the
+ *   verdict of this depot's computer alone.
  * @property {string} heading
  * @property {string} detail
  */
@@ -149,6 +150,25 @@ function getOpenVerdict({ api }, { state, author, warning, question, isAwaitingI
 }
 
 /**
+ * @param {Context} context
+ * @param {QueueEntry} entry An entry of the offline counter that is kept or booked.
+ * @returns {Verdict}
+ */
+function getOfflineVerdict({ queue }, entry) {
+  const { state, request, question, createdUnixMs } = entry;
+  if (state === "queued" && question) return createVerdict("check", "Not resent", question.text);
+  const progress = state === "booked" ? "It is now in the ledger." : "No other depot has seen it yet.";
+  if (!isIssue(request)) return createVerdict("offline", "Stored offline", progress);
+  if (entry.isAlreadyGiven) return createVerdict("check", "Already given", `Give nothing more. ${progress}`);
+  if (queue.classifyVisit(entry) !== "current") {
+    const detail = `This is the scan of ${formatTime(createdUnixMs)}. Check that the goods were not collected already.`;
+    return createVerdict("check", "Issued earlier", `${detail} ${progress}`);
+  }
+  const repetition = entry.isRescanned ? "Scanned again: give it once only. " : "";
+  return createVerdict("offline", "Hand over offline", `${repetition}${progress}`);
+}
+
+/**
  * Only an applied entry that the node has just confirmed has the signal `go`.
  * @param {Context} context
  * @param {QueueEntry} entry
@@ -160,10 +180,13 @@ export function getVerdict(context, entry) {
   const createRefusal = (heading, detail) =>
     createVerdict("stop", isIssue(request) ? "Do not hand over" : heading, detail);
   if (entry.needsFlag) return createRefusal("Flagged", "Wrong card. If the issue is recorded, this device flags it.");
+  if (context.queue.isBeingWithdrawn(entry)) return createVerdict("wait", "Wait", "It is being withdrawn.");
   switch (state) {
     case "queued":
     case "pending":
-      return getOpenVerdict(context, entry);
+      return entry.offlineEntry ? getOfflineVerdict(context, entry) : getOpenVerdict(context, entry);
+    case "booked":
+      return getOfflineVerdict(context, entry);
     case "applied":
       return getAppliedVerdict(context, entry);
     case "reversed":
@@ -171,7 +194,7 @@ export function getVerdict(context, entry) {
     case "rejected":
     case "refused": {
       const advice = "a supervisor must book its row of the tally sheet.";
-      if (entry.isGivenOnPaper)
+      if (entry.isGivenOnPaper || entry.isAlreadyGiven)
         return createVerdict("stop", "Given, but not booked", `${reason} The goods have left, so ${advice}`);
       return createRefusal("Not recorded", entry.wasDelayed ? `${reason} If it was given on paper, ${advice}` : reason);
     }

@@ -49,7 +49,7 @@ impl WallClock {
         Ok(Self { record_path, is_continuous, is_recorded: is_continuous.into() })
     }
 
-    /// Reads the wall clock at `monotonic_us` on the radio's clock.
+    /// Reads the wall clock at the uptime `monotonic_us`.
     pub fn read_clock(&self, monotonic_us: i64) -> HostClock {
         HostClock { unix_ms: get_unix_time().as_millis() as u64, monotonic_us, is_continuous: self.is_continuous }
     }

@@ -50,8 +50,7 @@ impl OfflineRecord {
         is_copy: bool,
     ) -> Result<Self, OfflineRecordError> {
         let owner = blake3::Hasher::new().update(&public_key.to_bytes()).update(&chain_id).finalize().into();
-        let state = OfflineState { is_open: false, awaits_resend: true };
-        let content = Content { version: FORMAT_VERSION, owner, last_ticket, state };
+        let content = Content { version: FORMAT_VERSION, owner, last_ticket, state: OfflineState::default() };
         let mut record = Self { path: secret_key_file.with_extension("offline"), content };
         let stored = record.run_with_file(|file| {
             let mut bytes = [0; RECORD_BYTES];
@@ -59,11 +58,10 @@ impl OfflineRecord {
             File::open(path::absolute(&record.path)?.with_file_name(""))?.sync_all()?;
             Ok(decode_content(&bytes[..byte_count]))
         })?;
-        match stored
-            .filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && it.last_ticket <= last_ticket && !is_copy)
-        {
-            Some(stored) => record.content = stored,
-            None => record.write_content(content)?,
+        let trusted = stored.filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && !is_copy);
+        record.content.state = OfflineState::restore(trusted.map(|it| (it.state, it.last_ticket)), last_ticket);
+        if stored != Some(record.content) {
+            record.write_content(record.content)?;
         }
         Ok(record)
     }

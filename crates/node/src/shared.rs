@@ -78,7 +78,7 @@ impl Shared {
 
     /// Returns [`Replica::find_lag_reason`] for the core's present `status`.
     pub fn find_lag_reason(&self, view: &View, status: &Status) -> Option<StaleReason> {
-        self.replica.lock().find_lag_reason(view, status, self.driver.read_clock_us()?)
+        self.replica.lock().find_lag_reason(view, status, self.driver.read_uptime_us())
     }
 
     /// Makes the replica's state of the offline counter durable.
@@ -162,11 +162,9 @@ impl Shared {
     }
 
     fn review_state(&self) -> Result<(), StorageError> {
-        let Some(((status, _), now_us)) = self.driver.get_status().zip(self.driver.read_clock_us()) else {
-            return Ok(());
-        };
+        let Some((status, _)) = self.driver.get_status() else { return Ok(()) };
         let mut replica = self.replica.lock();
-        let (view, clock) = (self.view.borrow().clone(), self.wall_clock.read_clock(now_us));
+        let (view, clock) = (self.view.borrow().clone(), self.wall_clock.read_clock(self.driver.read_uptime_us()));
         let submit = |submission| self.driver.submit(submission);
         let review = replica.review_state(&view, &*self.reader.lock(), &status, clock, submit)?;
         let date = review.local_date;

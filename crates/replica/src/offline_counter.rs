@@ -1,6 +1,6 @@
 //! Whether this depot's offline counter is open, and when it may be. `docs/offline-counter.md` has the rules.
 
-use slotledger_core_api::{State, Status};
+use slotledger_core_api::{State, Status, Ticket};
 use slotledger_ledger::{Date, EncodedEntry};
 
 use crate::calendar::HostClock;
@@ -14,6 +14,17 @@ pub struct OfflineState {
     pub is_open: bool,
     /// Whether the disk may lack entries that this depot has accepted. Devices may then hold handovers that nothing else does.
     pub awaits_resend: bool,
+}
+
+impl OfflineState {
+    /// Returns the state at a boot from a disk whose highest ticket is `last_ticket`. `record` has the last state and the
+    /// highest ticket that was given out while the depot may have served offline, from a source that outlives that disk.
+    pub fn restore(record: Option<(Self, Ticket)>, last_ticket: Ticket) -> Self {
+        match record {
+            Some((state, recorded_ticket)) if recorded_ticket <= last_ticket => state,
+            _ => Self { is_open: false, awaits_resend: true },
+        }
+    }
 }
 
 /// Why the offline counter serves nobody.

@@ -8,6 +8,8 @@ mod history;
 mod host;
 mod link_probe;
 pub mod officers;
+#[cfg(test)]
+mod offline_search;
 mod profile;
 mod queue;
 mod report;

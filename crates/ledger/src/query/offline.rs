@@ -42,7 +42,18 @@ impl Ledger {
 
     /// Returns whether `entry` is an offline entry of which `depot` has committed a copy that was applied.
     pub fn is_offline_entry_booked(&self, depot: NodeIndex, entry: &EncodedEntry) -> bool {
-        entry.get_offline_tag().is_some_and(|tag| self.create_executor().is_tag_booked(depot, tag))
+        entry.get_offline_tag().is_some_and(|tag| self.is_offline_tag_booked(depot, tag))
+    }
+
+    /// Returns whether an entry of `depot` with `tag` was applied.
+    pub fn is_offline_tag_booked(&self, depot: NodeIndex, tag: crate::OfflineTag) -> bool {
+        self.create_executor().is_tag_booked(depot, tag)
+    }
+
+    /// Returns a lower bound of the number of entries from `first_sequence` on that `depot`'s node has generated.
+    pub fn count_generated_entries(&self, depot: NodeIndex, first_sequence: u64) -> u64 {
+        let crate::state::SystemEntries(sequences) = self.state.get(depot).unwrap_or_default();
+        sequences.into_iter().filter(|&sequence| sequence >= first_sequence).count() as u64
     }
 
     /// Returns the depots for whose acknowledgement a change waits.

@@ -31,6 +31,7 @@ mod late_lots;
 mod loads;
 mod lot_holds;
 mod messages;
+mod offline_counter;
 mod periods;
 mod physical_stock;
 mod rations;

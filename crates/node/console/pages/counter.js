@@ -7,10 +7,11 @@ import { openPaperIssueDialog } from "../dialogs/tally-row.js";
 import { createAlert, createButton, createElement, createHint, createPanel, updateText } from "../dom.js";
 import { createIssueRequest, isIssue, normalizeCard } from "../entry.js";
 import { findItem, formatDecimal, getItemName } from "../format.js";
+import { createOfflinePanel, listWaitingScanActions } from "../offline-counter.js";
 import { describeError } from "../polling.js";
 import { askQuestion } from "../question.js";
 import { createQueueView, listRemainingLines, runCardAction, sortForDisplay } from "../queue-view.js";
-import { acceptDisplayedIssues, isFinal, isRemovable } from "../queue.js";
+import { acceptDisplayedIssues, isFinal, isKept, isRemovable } from "../queue.js";
 import { createScanForm } from "../scanner.js";
 import { getVerdict, listMissingLines } from "../verdict.js";
 
@@ -19,7 +20,13 @@ import { getVerdict, listMissingLines } from "../verdict.js";
 
 /** A printed card is refused before it has an entry, and so without a code. */
 const UNREGISTERED_CARD_REASON = /is not in the household register/;
-const SIGNAL_LABELS = { go: "to hand over", stop: "refused", check: "to check", wait: "waiting" };
+const SIGNAL_LABELS = {
+  go: "to hand over",
+  offline: "to hand over offline",
+  stop: "refused",
+  check: "to check",
+  wait: "waiting",
+};
 
 /**
  * Queues the current basket for `card`. Whatever is wrong with the scan or the basket, the result is a card in the queue.
@@ -121,10 +128,12 @@ export function createCounterPage(context) {
 
   function selectEntries() {
     // A flag's own card is of interest only until it is recorded.
-    const entries = queue.entries.filter(
-      ({ request, state }) =>
-        isIssue(request) || request.kind === "register" || (request.kind === "flag" && state !== "applied"),
-    );
+    const entries = queue.entries
+      .filter(({ isCleared, question }) => !isCleared || question)
+      .filter(
+        ({ request, state }) =>
+          isIssue(request) || request.kind === "register" || (request.kind === "flag" && state !== "applied"),
+      );
     return sortForDisplay(context, entries, selection && getLastKey() <= selection.lastKey ? selection.id : null);
   }
 
@@ -150,9 +159,9 @@ export function createCounterPage(context) {
     }
     const verdict = getVerdict(context, entry);
     const isNewBasket = entry.basketText !== JSON.stringify(loadBasket(context));
-    /** @type {Action[]} */
-    const actions = [];
-    if (entry.needsFlag) return [];
+    if (entry.needsFlag || queue.isBeingWithdrawn(entry)) return [];
+    const actions = listWaitingScanActions(context, entry);
+    const isWaitingScan = actions.length > 0;
     const missingLines = verdict.signal === "check" ? listMissingLines(entry) : [];
     if (missingLines.length > 0) {
       // The request has no answer, so the node compares it with the household's other issues.
@@ -165,13 +174,14 @@ export function createCounterPage(context) {
     const isOffered = listRemainingLines(entry).length > 0 && !isNewBasket;
     if (
       entry.isRescanned &&
-      isFinal(entry) &&
+      (isFinal(entry) || isKept(entry)) &&
       !isOffered &&
       verdict.signal !== "wait" &&
-      (verdict.signal !== "go" || isNewBasket)
+      (!["go", "offline"].includes(verdict.signal) || isNewBasket)
     ) {
       actions.push([isNewBasket ? "Issue the new basket" : "Issue again", () => issueAgain(card, replacedId)]);
     }
+    if (isWaitingScan || (entry.offlineEntry && state !== "rejected")) return actions;
     if (isFinal(entry) ? ["go", "check"].includes(verdict.signal) : !isRemovable(entry)) {
       actions.push(["Wrong card", () => reportWrongCard(context, replacedId)]);
     }
@@ -183,7 +193,11 @@ export function createCounterPage(context) {
       const clearRefusal = () => entry.isGivenOnPaper || queue.removeEntry(replacedId);
       actions.push(["Register this card", () => openRegisterDialog(context, card, clearRefusal)]);
     }
-    if (entry.isGivenOnPaper && ["rejected", "refused"].includes(state) && context.hasRole("supervisor")) {
+    if (
+      (entry.isGivenOnPaper || entry.isAlreadyGiven) &&
+      ["rejected", "refused"].includes(state) &&
+      context.hasRole("supervisor")
+    ) {
       actions.push(["Book it", () => openPaperIssueDialog(context, entry)]);
     }
     return actions;
@@ -241,7 +255,7 @@ export function createCounterPage(context) {
   function handleKey(event) {
     if (event.key !== "F2" || event.repeat || document.querySelector("dialog[open]")) return;
     const [entry] = selectEntries();
-    if (entry && isFinal(entry) && getVerdict(context, entry).signal !== "wait") {
+    if (entry && (isFinal(entry) || isKept(entry)) && getVerdict(context, entry).signal !== "wait") {
       runCardAction(() => queue.removeEntry(entry.id), event);
     }
   }
@@ -260,7 +274,7 @@ export function createCounterPage(context) {
   return createElement(
     "div",
     { className: "counter" },
-    createElement("div", {}, scanPanel, createBasketPanel(context)),
+    createElement("div", {}, createOfflinePanel(context), scanPanel, createBasketPanel(context)),
     createElement(
       "section",
       {},

@@ -54,9 +54,8 @@ pub(super) fn parse_draft(shared: &Shared, mut body: JsonObject, principal: &Pri
     })
 }
 
-/// Reads the clocks. Without a radio the node is not recovered, and the monotonic time has no use.
 pub(crate) fn read_clock(shared: &Shared) -> HostClock {
-    shared.wall_clock.read_clock(shared.driver.read_clock_us().unwrap_or_default())
+    shared.wall_clock.read_clock(shared.driver.read_uptime_us())
 }
 
 pub(super) fn convert_error(
@@ -86,8 +85,10 @@ fn describe_refusal(shared: &Shared, view: &View, refusal: Refusal) -> Problem {
         Refusal::Request(_) | Refusal::NoRoomForSubmitter(..) | Refusal::Contradiction(_) => {
             Problem::unprocessable(refusal)
         }
-        Refusal::Offline(_) | Refusal::OfflineRejection(..) => Problem::unprocessable(refusal),
-        Refusal::Closed(_) | Refusal::OfflineQueueFull => Problem::new(StatusCode::CONFLICT, refusal),
+        Refusal::Offline(_) | Refusal::OfflineRejection(..) | Refusal::OfflineQueueFull => {
+            Problem::unprocessable(refusal)
+        }
+        Refusal::Closed(_) => Problem::new(StatusCode::CONFLICT, refusal),
         Refusal::Forbidden(..) | Refusal::LateResend => Problem::new(StatusCode::FORBIDDEN, refusal),
         Refusal::OtherDepot { .. } | Refusal::OtherContent(_) => Problem::new(StatusCode::CONFLICT, refusal),
         Refusal::PreconditionFailed(_) => Problem::new(StatusCode::PRECONDITION_FAILED, refusal),

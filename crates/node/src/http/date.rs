@@ -35,7 +35,7 @@ pub(super) async fn state_date(
         return Err(Problem::new(StatusCode::FORBIDDEN, "stating the date requires a supervisor token"));
     }
     let DateStatement { date, time } = body.parse_fields()?;
-    let (time_of_day_ms, clock) = (time.as_deref().map(parse_time_of_day_ms).transpose()?, require_clock(&shared)?);
+    let (time_of_day_ms, clock) = (time.as_deref().map(parse_time_of_day_ms).transpose()?, read_clock(&shared));
     let ledger = shared.view.borrow().ledger.clone();
     shared.replica.lock().calendar.state_date(&ledger, date, time_of_day_ms, clock)?;
     Ok(Json(describe_date(&shared, clock)))
@@ -45,12 +45,6 @@ fn parse_time_of_day_ms(text: &str) -> Result<u64, Problem> {
     let time = NaiveTime::parse_from_str(text, "%H:%M")
         .map_err(|_| Problem::unprocessable(format!("invalid time {text:?}: expected HH:MM from 00:00 to 23:59")))?;
     Ok(u64::from(time.num_seconds_from_midnight()) * 1000)
-}
-
-/// Without a radio the node has no monotonic clock, by which it would carry a statement on.
-fn require_clock(shared: &Shared) -> Result<HostClock, Problem> {
-    let now_us = shared.driver.read_clock_us().ok_or_else(|| Problem::not_recovered(shared))?;
-    Ok(shared.wall_clock.read_clock(now_us))
 }
 
 fn describe_date(shared: &Shared, clock: HostClock) -> DateReply {

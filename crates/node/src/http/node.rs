@@ -29,7 +29,8 @@ pub(super) async fn record_device_time(
         let unix_ms = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
             Problem::new(StatusCode::BAD_REQUEST, "Slotledger-Client-Time must be whole milliseconds since 1970")
         })?;
-        if let Some(now_us) = shared.driver.read_clock_us().filter(|_| principal.role >= Role::Clerk) {
+        if principal.role >= Role::Clerk {
+            let now_us = shared.driver.read_uptime_us();
             shared.replica.lock().calendar.record_device_time(&principal.name, i64::max(unix_ms, 0) as u64, now_us);
         }
     }

@@ -65,7 +65,7 @@ pub(super) fn add_issues(connection: &Connection, commit: &Commit) -> Result<(),
     for movements in commit.movements.chunk_by(|left, right| left.entry_index == right.entry_index) {
         let Movement { depot, entry_index, .. } = movements[0];
         let has_issue = movements.iter().any(is_issue);
-        let date = match entries[entry_index].decode() {
+        let date = match entries[entry_index].decode().resolve_target(movements) {
             Entry::Reverse { sequence, .. } if has_issue => match select_issue_date(connection, depot, sequence)? {
                 Some(date) => date,
                 // The issue is older than the table's content.

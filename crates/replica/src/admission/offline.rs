@@ -56,8 +56,9 @@ impl Replica {
         tag: OfflineTag,
     ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
         check_view(context.view)?;
-        // No allowance limits the entry.
-        if !self.offline.awaits_resend && draft.role < Role::Supervisor {
+        // No allowance limits the entry, unless it is a copy, which the ledger rejects.
+        let is_copy = context.ledger.is_offline_tag_booked(context.depot, tag);
+        if !self.offline.awaits_resend && !is_copy && draft.role < Role::Supervisor {
             return Err(Refusal::LateResend.into());
         }
         if u64::from(tag.base_height) >= context.ledger.height() {

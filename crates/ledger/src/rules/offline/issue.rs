@@ -104,13 +104,18 @@ impl Executor<'_> {
     ) -> BTreeMap<CardNumber, u64> {
         let (mut shares, mut moved_quantities) =
             (BTreeMap::from([(first_card, quantity)]), BTreeMap::<ChangeId, u64>::new());
+        let is_per_household = self.is_limit_per_household(collection.item);
         for (id, change) in self.list_family_changes(first_card, Date::default(), true) {
             let is_unseen =
                 change.height > collection.base_height.into() && self.get_change_date(&change) < collection.period.end;
             let Some(departure) = change.departure.filter(|_| is_unseen) else { continue };
             let Some(share) = shares.get_mut(&departure.source) else { continue };
-            // A ration per household is not divided. Those who have left share its charge by the usual rule.
-            if self.is_limit_per_household(collection.item) && departure.remaining_size > 0 {
+            if is_per_household {
+                // The ration counts in full for every household that has one of the persons.
+                let remaining_quantity = if departure.remaining_size > 0 { *share } else { 0 };
+                let moved_quantity = std::mem::replace(share, remaining_quantity);
+                let target_share = shares.entry(change.target).or_default();
+                *target_share = moved_quantity.max(*target_share);
                 continue;
             }
             // The carry-over of earlier collections rounds up, so the sum of both stays within each allowance.
@@ -130,8 +135,29 @@ impl Executor<'_> {
             });
             self.transaction.put(id, &MovedCharges(charges));
         }
+        if shares.len() > 1 && !is_per_household && self.has_limit(collection.item) {
+            self.rebalance_shares(&mut shares, collection);
+        }
         shares.retain(|_, quantity| *quantity > 0);
         shares
+    }
+
+    /// Moves what exceeds one household's allowance to the others that have some left. Part of the persons may have
+    /// collected before, and the goods were then meant for the rest.
+    fn rebalance_shares(&mut self, shares: &mut BTreeMap<CardNumber, u64>, collection: &Collection) {
+        let remainders = Vec::from_iter(shares.keys().map(|&card| {
+            let holder = self.find_former_holder(card);
+            holder.and_then(|(_, household)| self.find_remaining(card, &household, collection)).unwrap_or(0)
+        }));
+        let mut pairs = Vec::from_iter(shares.values_mut().zip(remainders));
+        for source in 0..pairs.len() {
+            for target in 0..pairs.len() {
+                let excess = pairs[source].0.saturating_sub(pairs[source].1);
+                let quantity = excess.min(pairs[target].1.saturating_sub(*pairs[target].0));
+                *pairs[source].0 -= quantity;
+                *pairs[target].0 += quantity;
+            }
+        }
     }
 
     /// Returns what offline issues have charged of `item` in the period from `period_start` to the persons of change `id`.
@@ -153,19 +179,12 @@ impl Executor<'_> {
             self.find_remaining(first_card, &household, collection).map_or(0, |it| quantity.saturating_sub(it));
         // The share is that of the present members, so the usage must follow every departure of its period.
         let departure_dates = self.list_departures(&household).into_iter().map(|change| self.get_change_date(&change));
-        let is_divided = !self.is_limit_per_household(item);
-        let last_departure_date =
-            departure_dates.filter(|other| is_divided && (date..period.end).contains(other)).max();
+        let last_departure_date = departure_dates.filter(|other| (date..period.end).contains(other)).max();
         let (today, date) = (self.globals.date, last_departure_date.unwrap_or(date));
         if last_departure_date.is_some() || household.usages.len() >= MAX_DELAYED_USAGE_COUNT {
             self.globals.date = date;
         }
-        let charge = self.add_usage(
-            &mut household,
-            item,
-            quantity,
-            Some(date).filter(|_| date < self.globals.date || !is_divided),
-        );
+        let charge = self.add_usage(&mut household, item, quantity, Some(date).filter(|_| date < self.globals.date));
         self.globals.date = today;
         if excess > 0 {
             self.add_overdraw(card, &mut household, item, excess, period);

@@ -122,8 +122,10 @@ impl Executor<'_> {
         let mut carried = BTreeMap::<ChangeId, u64>::new();
         for (id, change, departure) in changes {
             let Some(source) = accounts.get_mut(&departure.source) else { continue };
-            let undone_quantity = departure.undone_id.map(|id| {
-                self.get_moved_charge(id, item, period.start).saturating_add(carried.get(&id).copied().unwrap_or(0))
+            let undone_quantity = departure.undone_id.map(|undone_id| {
+                // An offline issue that was booked after both changes has already been charged to those who went back.
+                let [brought, returned] = [undone_id, id].map(|id| self.get_moved_charge(id, item, period.start));
+                brought.saturating_sub(returned).saturating_add(carried.get(&undone_id).copied().unwrap_or(0))
             });
             let quantity = self.compute_carried(source, item, change, departure, undone_quantity);
             source.carried_out = source.carried_out.saturating_add(quantity);

@@ -326,7 +326,6 @@ fn every_kind_and_operation_matches_the_reference_model() {
     let names = EntryKind::VARIANTS.iter().map(Into::into).chain(Operation::VARIANTS.iter().copied());
     let names = names.chain([IMPLIED_LOT_NAME]);
     // The offline counter has a model of its own: `offline_search` in `slotledger-sim`.
-    let expected_names = ["admin", "acknowledgement", "set_collection", "set_offline_counter"];
-    let missing_names = BTreeSet::from_iter(names.filter(|name| !applied_names.contains(name)));
-    assert_eq!(missing_names, expected_names.into());
+    let names = names.filter(|&name| name != "acknowledgement");
+    assert_eq!(Vec::from_iter(names.filter(|name| !applied_names.contains(name))), ["admin"]);
 }

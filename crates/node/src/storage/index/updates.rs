@@ -5,7 +5,7 @@ use slotledger_core_api::{Commit, Ticket};
 use slotledger_ledger::Card;
 use slotledger_replica::{Position, Submission, SubmissionState};
 
-use super::effects::{Effects, UNMATCHED_TICKET, insert_effects, insert_reversal};
+use super::effects::{Effects, UNMATCHED_TICKET, insert_effects, insert_reversal, select_movements};
 use super::keys::{NO_CARD_KEY, get_card_key, get_household_key, has_goods_without_card, list_search_keys};
 use super::unmatched_entries::{self, list_target_keys};
 use crate::storage::error::StorageFault;
@@ -64,6 +64,11 @@ pub fn list_all_keys(connection: &Connection, submission: &Submission) -> Result
     let household = submission.context.household.filter(|&number| !keys.contains(&get_card_key(Card::Number(number))));
     keys.extend(household.map(get_household_key));
     keys.extend(list_target_keys(connection, entry)?);
+    // Only the commit of a withdrawal tells its true target.
+    if let Some(sequence) = submission.get_sequence().filter(|_| submission.entry.get_offline_tag().is_some()) {
+        let movements = select_movements(connection, sequence)?.unwrap_or_default();
+        keys.extend(list_target_keys(connection, &entry.clone().resolve_target(&movements))?);
+    }
     Ok(keys)
 }
 

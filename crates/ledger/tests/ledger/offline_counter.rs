@@ -1,0 +1,178 @@
+//! The rules of the offline counter. `offline_search` in `slotledger-sim` combines them with faults.
+
+use serde_json::{Value, json};
+use slotledger_ledger::{
+    Batch, Block, EncodedEntry, Entry, EntryRequest, Execution, Item, MovementKind, OfflinePreview, Operation, Outcome,
+    Rejection,
+};
+
+use crate::fixture::{Fixture, create_issue, create_lot_receive};
+
+const HOME_DEPOT: u16 = 1;
+const OTHER_DEPOT: u16 = 2;
+const CARD: u64 = 123_456;
+
+/// Registers `CARD` with two persons, who may collect 100 kg of rice in 30 days.
+fn create_fixture(policy: &str) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.apply_operation(json!({"update": {"set_collection": {"policy": policy}}}));
+    fixture.apply_operation(json!({"update": {"set_offline_counter": {"is_enabled": true}}}));
+    fixture.update_household(json!({"size": 2, "home_depot": HOME_DEPOT}));
+    fixture
+}
+
+impl Fixture {
+    fn update_household(&mut self, mut fields: Value) {
+        fields["card"] = CARD.into();
+        self.apply_operation(json!({"update": {"register_households": fields}}));
+    }
+
+    /// Returns the entry that the home depot's offline counter accepts from the present state.
+    fn accept_offline(&self, day_index: u16, request: Value) -> EncodedEntry {
+        let request = EntryRequest { is_offline: true, ..serde_json::from_value(request).unwrap() };
+        let mut preview = OfflinePreview::new(&self.ledger, HOME_DEPOT, self.get_date(day_index));
+        preview.prepare_entry(&request, &[][..]).unwrap().unwrap()
+    }
+
+    fn commit_at_home(&mut self, entry: &EncodedEntry) -> Execution {
+        let batches = vec![Batch { depot: HOME_DEPOT, entries: vec![entry.clone()] }];
+        self.commit_block(&Block { height: self.ledger.height() + 1, batches })
+    }
+}
+
+fn list_markers(execution: &Execution) -> Vec<MovementKind> {
+    assert_eq!(execution.outcomes, [Outcome::Applied]);
+    execution.movements.iter().map(|movement| movement.kind).filter(|kind| kind.is_marker()).collect()
+}
+
+#[test]
+fn an_offline_issue_adds_eight_bytes_and_an_ordinary_one_none() {
+    let fixture = create_fixture("home_depot");
+    let lines = json!([{"item": "rice", "quantity": 50}, {"item": "beans", "quantity": 6000}, {"item": "oil", "quantity": 1500}]);
+    let requests = [create_issue(CARD, 50), json!({"kind": "basket", "household": CARD, "lines": lines})];
+    let measure_entries = |request: Value| {
+        [fixture.resolve_request(request.clone()), fixture.accept_offline(1, request)]
+            .map(|entry| entry.as_bytes().len())
+    };
+    assert_eq!(requests.map(measure_entries), [[4, 12], [9, 17]]);
+}
+
+#[test]
+fn a_handover_is_booked_once_and_in_the_period_of_its_own_date() {
+    let mut fixture = create_fixture("home_depot");
+    fixture.set_day(28);
+    let entry = fixture.accept_offline(29, create_issue(CARD, 100));
+    fixture.set_day(31);
+    assert_eq!(list_markers(&fixture.commit_at_home(&entry)), []);
+    assert_eq!(fixture.commit_at_home(&entry).outcomes, [Outcome::Rejected(Rejection::AlreadyBooked)]);
+    assert_eq!((fixture.get_stock(HOME_DEPOT, "rice"), fixture.get_rice_allowance(CARD).remaining), (99_900, 100));
+}
+
+#[test]
+fn a_moved_household_waits_for_an_acknowledgement_of_a_state_that_has_the_move() {
+    let mut fixture = create_fixture("home_depot");
+    fixture.assert_rejected(OTHER_DEPOT, create_issue(CARD, 1), "away_from_home");
+    let (entry, height) = (fixture.accept_offline(0, create_issue(CARD, 60)), fixture.ledger.height() as u32);
+    fixture.update_household(json!({"home_depot": OTHER_DEPOT}));
+    fixture.commit_entries([
+        (HOME_DEPOT, Entry::Acknowledgement { height }),
+        (3, Entry::Acknowledgement { height: u32::MAX }),
+    ]);
+    fixture.assert_rejected(OTHER_DEPOT, create_issue(CARD, 1), "awaits_acknowledgement");
+    fixture.commit_at_home(&entry);
+    fixture.commit_at_home(&fixture.ledger.create_acknowledgement(HOME_DEPOT).unwrap());
+    assert_eq!(fixture.ledger.create_acknowledgement(HOME_DEPOT), None);
+    assert_eq!(fixture.get_rice_allowance(CARD).remaining, 40);
+    fixture.assert_applied(OTHER_DEPOT, create_issue(CARD, 40));
+}
+
+#[test]
+fn without_an_acknowledgement_the_wait_ends_with_the_first_period_after_14_days() {
+    for (move_day, free_day) in [(15, 30), (16, 60)] {
+        for is_policy_lifted in [false, true] {
+            let mut fixture = create_fixture("home_depot");
+            fixture.set_day(move_day);
+            match is_policy_lifted {
+                true => fixture.apply_operation(json!({"update": {"set_collection": {"policy": "any_depot"}}})),
+                false => fixture.update_household(json!({"home_depot": OTHER_DEPOT})),
+            }
+            fixture.set_day(free_day - 1);
+            fixture.assert_rejected(OTHER_DEPOT, create_issue(CARD, 1), "awaits_acknowledgement");
+            fixture.set_day(free_day);
+            fixture.assert_applied(OTHER_DEPOT, create_issue(CARD, 100));
+        }
+    }
+}
+
+#[test]
+fn a_handover_follows_the_persons_whom_another_depot_has_split_off() {
+    // A ration per household is 50 kg, and counts in full for both.
+    for (is_per_household, quantity, expected_remainder) in [(false, 60, 20), (true, 50, 0)] {
+        let mut fixture = create_fixture("home_depot");
+        fixture.apply_operation(json!({"update": {"set_registration": {"is_enabled": true}}}));
+        let item = Item { is_limit_per_household: is_per_household, ..fixture.ledger.catalog().items[0].clone() };
+        fixture.submit_operation(Operation::SetItem(item)).unwrap();
+        let entry = fixture.accept_offline(0, create_issue(CARD, quantity));
+        fixture.assert_applied(
+            OTHER_DEPOT,
+            json!({"kind": "split_household", "household": CARD, "new_card": 7, "size": 1}),
+        );
+        fixture.assert_rejected(OTHER_DEPOT, create_issue(7, 1), "awaits_acknowledgement");
+        assert_eq!(list_markers(&fixture.commit_at_home(&entry)), []);
+        assert_eq!([CARD, 7].map(|card| fixture.get_rice_allowance(card).remaining), [expected_remainder; 2]);
+    }
+}
+
+#[test]
+fn a_ration_per_household_that_those_who_left_have_collected_too_is_marked() {
+    let mut fixture = create_fixture("any_depot");
+    fixture.apply_operation(json!({"update": {"set_registration": {"is_enabled": true}}}));
+    let item = Item { is_limit_per_household: true, ..fixture.ledger.catalog().items[0].clone() };
+    fixture.submit_operation(Operation::SetItem(item)).unwrap();
+    let entry = fixture.accept_offline(0, create_issue(CARD, 50));
+    fixture
+        .assert_applied(OTHER_DEPOT, json!({"kind": "split_household", "household": CARD, "new_card": 7, "size": 1}));
+    fixture.assert_applied(OTHER_DEPOT, create_issue(7, 50));
+    assert_eq!(list_markers(&fixture.commit_at_home(&entry)), [MovementKind::OverAllowance]);
+}
+
+#[test]
+fn an_overdraw_is_marked_and_counts_against_the_next_period_until_it_is_reversed() {
+    let mut fixture = create_fixture("any_depot");
+    let entry = fixture.accept_offline(0, create_issue(CARD, 100));
+    fixture.assert_applied(OTHER_DEPOT, create_issue(CARD, 30));
+    let execution = fixture.commit_at_home(&entry);
+    assert_eq!(list_markers(&execution), [MovementKind::OverAllowance]);
+    fixture.set_day(30);
+    assert_eq!(fixture.get_rice_allowance(CARD).remaining, 70);
+    fixture.assert_applied(HOME_DEPOT, crate::fixture::create_reverse(execution.sequences[0]));
+    assert_eq!(fixture.get_rice_allowance(CARD).remaining, 100);
+}
+
+#[test]
+fn a_suspension_a_recall_and_a_shortage_that_the_depot_has_not_seen_are_marked() {
+    let mut fixture = create_fixture("home_depot");
+    fixture.assert_applied(HOME_DEPOT, create_lot_receive("A", Some("2030-01-31")));
+    let entry =
+        fixture.accept_offline(0, json!({"kind": "issue", "item": "amoxicillin", "quantity": 10, "household": CARD}));
+    fixture.assert_applied(HOME_DEPOT, json!({"kind": "write_off", "item": "amoxicillin", "quantity": 4, "lot": "A"}));
+    fixture.update_household(json!({"size": 0}));
+    fixture.apply_operation(json!({"recall_lot": {"item": "amoxicillin", "lot": "A"}}));
+    let expected_markers = [MovementKind::Shortage, MovementKind::RecalledLot, MovementKind::BlockedCard];
+    assert_eq!(list_markers(&fixture.commit_at_home(&entry)), expected_markers);
+    assert_eq!(fixture.get_stock(HOME_DEPOT, "amoxicillin"), 0);
+}
+
+#[test]
+fn a_tag_exempts_no_other_household_and_nothing_after_the_counter_is_disabled() {
+    let mut fixture = create_fixture("home_depot");
+    let entry = fixture.accept_offline(0, create_issue(CARD, 100));
+    let block = Block {
+        height: fixture.ledger.height() + 1,
+        batches: vec![Batch { depot: OTHER_DEPOT, entries: vec![entry.clone()] }],
+    };
+    assert_eq!(fixture.commit_block(&block).outcomes, [Outcome::Rejected(Rejection::NotHomeHousehold(CARD.into()))]);
+    fixture.apply_operation(json!({"update": {"set_offline_counter": {"is_enabled": false}}}));
+    fixture.commit_at_home(&fixture.ledger.create_acknowledgement(HOME_DEPOT).unwrap());
+    assert_eq!(fixture.commit_at_home(&entry).outcomes, [Outcome::Rejected(Rejection::OfflineCounterDisabled)]);
+}

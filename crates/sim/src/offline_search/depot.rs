@@ -1,0 +1,186 @@
+//! One depot's real replica, queue and ledger, with a disk in memory and no radio. The search decides which entries reach a
+//! block, and which blocks reach the depot.
+
+use serde_json::Value;
+use slotledger_core_api::{CertifiedState, Commit, Installation, PendingQueue, State, Status, Ticket, WriteId};
+use slotledger_crypto::{NodeIndex, PublicKey};
+use slotledger_http_api::Role;
+use slotledger_ledger::{CertifiedBlock, CommitProof, Date, EncodedEntry, Execution, Ledger};
+use slotledger_replica::{
+    AdmissionError, Admitted, Attempt, BootState, ChainStep, Draft, HostClock, OfflineState, Refusal, Replica, Store,
+    Submission, SubmissionState, View, WriteBatch,
+};
+
+use crate::disk::Disk;
+
+/// A committed block, and the ledger after it.
+pub struct ChainLink {
+    pub block: CertifiedBlock,
+    pub execution: Execution,
+    pub ledger: Ledger,
+}
+
+/// An entry, and its id unless the node has generated it.
+pub type QueuedEntry = (EncodedEntry, Option<String>);
+
+/// A data directory.
+pub struct Backup(Disk, Ledger);
+
+pub struct Depot {
+    pub index: NodeIndex,
+    pub replica: Replica,
+    pub view: View,
+    pub disk: Disk,
+    public_key: PublicKey,
+    queue: PendingQueue,
+    /// This boot's entry, until it has committed.
+    boot_entry: Option<EncodedEntry>,
+    /// The ticket in the record beside the key.
+    recorded_ticket: Ticket,
+    /// The dates under which the queue's dated entries may commit.
+    reviewed_dates: std::ops::RangeInclusive<Date>,
+}
+
+impl Depot {
+    /// `record` is the content of the file beside the key, unless that is lost.
+    pub fn boot(
+        index: NodeIndex,
+        Backup(mut disk, ledger): Backup,
+        record: Option<(OfflineState, Ticket)>,
+        boot_id: u64,
+    ) -> Self {
+        let Ok(BootState { pending_entries, is_last_sender, abandoned_tickets, .. }) = BootState::load(&disk);
+        WriteBatch { abandoned_tickets, ..WriteBatch::default() }
+            .write_to(&mut disk, &mut ledger.committee().clone())
+            .unwrap();
+        let (queue, mut replica) =
+            (PendingQueue::new(index, &ledger, pending_entries, is_last_sender), Replica::new(ledger.catalog()));
+        let (public_key, reviewed_dates) =
+            (ledger.committee().public_keys()[usize::from(index)], ledger.date()..=ledger.date());
+        let Ok(view) = View::load(&disk, ledger, index, public_key);
+        replica.offline = OfflineState::restore(record, view.last_ticket);
+        let (boot_entry, recorded_ticket) = (Some(EncodedEntry::boot(boot_id)), view.last_ticket);
+        Self { index, replica, view, disk, public_key, queue, boot_entry, recorded_ticket, reviewed_dates }
+    }
+
+    pub fn create_empty_disk(genesis_ledger: &Ledger) -> Backup {
+        Backup(Disk::default(), genesis_ledger.clone())
+    }
+
+    pub fn take_backup(&self) -> Backup {
+        Backup(self.disk.take_snapshot(), Ledger::clone(&self.view.ledger))
+    }
+
+    pub fn get_record(&self) -> (OfflineState, Ticket) {
+        (self.replica.offline, self.recorded_ticket)
+    }
+
+    pub fn review_state(&mut self, is_connected: bool, clock: HostClock) {
+        let status = Status { state: if is_connected { State::Ready } else { State::NoQuorum }, ..Status::default() };
+        let mut submissions = Vec::new();
+        let submit = |submission| {
+            submissions.push(submission);
+            Ok(())
+        };
+        let Ok(review) = self.replica.review_state(&self.view, &self.disk, &status, clock, submit);
+        self.store_submissions(submissions);
+        self.queue.set_hold(review.hold, clock.monotonic_us);
+        self.reviewed_dates = review.reviewed_dates;
+    }
+
+    /// Returns the submission with `id`, after a first try of `request` with `role`.
+    pub fn submit_request(
+        &mut self,
+        id: &str,
+        request: Value,
+        role: Role,
+        clock: HostClock,
+    ) -> Result<Submission, Refusal> {
+        let draft = Draft::new(serde_json::from_value(request).unwrap(), "amina".to_owned(), role);
+        let (attempt, mut submissions) =
+            (Attempt::new(id.to_owned(), Some(self.view.ledger.height()), draft), Vec::new());
+        let submit = |submission| {
+            submissions.push(submission);
+            Ok(())
+        };
+        let result = self.replica.admit_request(&self.view, &self.disk, &attempt, clock, submit);
+        self.store_submissions(submissions);
+        match result {
+            Ok(Admitted::Submission(ticket)) => Ok(self.disk.get_submission(ticket).unwrap().clone()),
+            Ok(admitted) => panic!("{id} was admitted as {admitted:?}"),
+            Err(AdmissionError::Refused(refusal)) => Err(refusal),
+        }
+    }
+
+    /// Returns the entries that the depot has authenticated for the child of `parent`.
+    pub fn list_sendable_entries(&self, parent: &Ledger) -> Vec<QueuedEntry> {
+        let sequence = parent.get_next_sequence(self.index);
+        if let Some(entry) = &self.boot_entry {
+            return Vec::from_iter((sequence == self.queue.first_sequence()).then(|| (entry.clone(), None)));
+        }
+        let date = parent.get_next_block_date();
+        let is_date_signed = self.view.ledger.get_next_block_date() == date && self.reviewed_dates.contains(&date);
+        let entries =
+            self.queue.iter_unheld(sequence).take_while(|pending| is_date_signed || !pending.entry.is_dated());
+        let get_id = |ticket| self.disk.get_submission(ticket)?.id.clone();
+        entries.map(|pending| (pending.entry.clone(), get_id(pending.ticket))).collect()
+    }
+
+    /// Executes the blocks of `chain` up to `height`.
+    pub fn receive_blocks(&mut self, chain: &[ChainLink], height: u64) {
+        for link in &chain[self.view.ledger.height() as usize..height as usize] {
+            let block = &link.block.block;
+            let resolution = self.queue.resolve_block(block, self.boot_entry.as_ref(), 0);
+            let has_boot_entry = |entry: &mut EncodedEntry| block.iter_entries().any(|(_, other)| other == entry);
+            let is_recovered = self.boot_entry.take_if(has_boot_entry).is_some();
+            let commit = Commit::new(link.block.clone(), *self.view.ledger.header(), &link.execution, resolution);
+            self.store_step(ChainStep::Commit(commit.into()), &link.ledger, is_recovered);
+        }
+    }
+
+    /// Skips to the state after the last block of `chain`. A boot entry in the gap is sent again.
+    pub fn install_checkpoint(&mut self, chain: &[ChainLink]) {
+        let [.., parent, ChainLink { block, ledger, .. }] = chain else { return };
+        let has_own_entries = ledger.get_next_sequence(self.index) > self.queue.first_sequence();
+        let proof =
+            CommitProof { parent: *parent.ledger.header(), header: *ledger.header(), certificate: block.certificate };
+        let installation = Installation {
+            state: CertifiedState { ledger: ledger.clone(), proof },
+            first_height: self.view.ledger.height() + 1,
+            committee_changes: Vec::new(),
+            has_all_changes: true,
+            has_own_entries,
+            unknown_tickets: self.queue.resolve_gap(ledger, self.view.is_recovered),
+        };
+        self.store_step(ChainStep::Install(installation.into()), ledger, false);
+    }
+
+    pub fn find_state(&self, id: &str) -> Option<SubmissionState> {
+        let Ok(submission) = self.disk.find_submission(id);
+        submission.map(|submission| submission.state)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty() && self.view.is_recovered
+    }
+
+    fn store_step(&mut self, step: ChainStep, ledger: &Ledger, is_recovered: bool) {
+        assert_eq!(ledger.committee().public_keys()[usize::from(self.index)], self.public_key);
+        let ledger = Some(ledger.clone().into());
+        self.store_batch(WriteBatch { chain_steps: vec![step], ledger, is_recovered, ..WriteBatch::default() });
+    }
+
+    fn store_submissions(&mut self, submissions: Vec<Submission>) {
+        for submission in submissions.iter().filter(|it| it.state == SubmissionState::Pending) {
+            self.queue.push(submission.ticket, submission.entry.clone(), WriteId::default(), 0);
+        }
+        let last_ticket = submissions.last().filter(|_| self.view.ledger.may_serve_offline(self.index));
+        self.recorded_ticket = last_ticket.map_or(self.recorded_ticket, |submission| submission.ticket);
+        self.store_batch(WriteBatch { submissions, ..WriteBatch::default() });
+    }
+
+    fn store_batch(&mut self, batch: WriteBatch) {
+        batch.write_to(&mut self.disk, &mut self.view.ledger.committee().clone()).unwrap();
+        self.view.apply_batch(batch);
+    }
+}

@@ -1,0 +1,46 @@
+# The offline counter
+
+## Problem
+
+A depot that was cut off showed Wait for ever, and clerks fell back to paper, where nothing checks an allowance. Serving without a
+quorum is safe only if no other depot can serve the same persons meanwhile, whatever officers and other depots do.
+
+## How a change waits for the home depot
+
+| Option | Verdict |
+|---|---|
+| Defer the operation until the acknowledgement | `undo-depots` must not wait for the depot that it undoes. A register of thousands of rows would apply in parts, and reports replay operations at their own position. |
+| Give each change a later effective date | A connected depot, the usual case, would delay every move by 14 days and a period. |
+| **Apply the change at once, and hold the persons** | Chosen. Only the issue at another depot waits. Every path that changes a home or moves persons ends in one of two functions, so a later operation cannot forget the rule. |
+
+A hold follows persons through splits and merges. Shares within one household are not told apart, so a merge holds the whole receiving
+household. Undoing that merge releases it. An acknowledgement names the height that the node had, and not its own position: a node may
+be heard while it hears nothing, and would otherwise acknowledge changes that it has never seen.
+
+## How an entry is marked
+
+A new kind would have needed its own code in counts, lots, reversals, reports and searches. An offline entry is instead an ordinary
+one with a tag among its facts. The tag is announced by a combination of bits that no encoder wrote before, so no other entry grows.
+It costs 8 bytes with the date: an issue takes 12 bytes instead of 4, and a basket of three items 17 instead of 9.
+
+The tag is the height of the node's state and a counter. The ledger books it once, which makes a resend after a lost disk or a checkpoint
+safe without ids on air. The height also tells which splits and merges the depot had not seen.
+
+A withdrawal cannot name its scan's sequence number, because the node's own entries may overtake the scan. It names the scan's
+position in the queue and its card. Naming the scan's content would have doubled its size and matched equal scans.
+
+## Detecting a lost disk
+
+The vote record does not suffice: a node that is cut off casts no vote, so a rollback within one outage would go unnoticed, and the
+counter would serve the same households again. `node.offline` has the highest ticket. It costs one more sync for each batch of
+submissions, and only while the counter is enabled.
+
+## Wrong guesses
+
+| Guess | Found by | Rule now |
+|---|---|---|
+| After a checkpoint, each skipped sequence number was one entry of the queue | The search: a date report had overtaken the queue, so a handover was dropped as `unknown` | Generated entries are counted apart, and an unbooked handover is always kept |
+| Any unbooked offline entry can be sent again after a checkpoint | The search: a rejected withdrawal shifted the targets of later ones | Only handovers are |
+| A handover divides evenly among the persons whom the depot saw | The search: one of them had collected before, so the others kept an allowance | What one household cannot bear goes to the others first |
+| The monotonic clock can wait for the radio | The browser test: with a dead radio, nobody could state the date | It starts with the process |
+| A reversal's encoded target is its true one | The browser test: a search for the card stopped the node with a corrupt index | The index and its check both resolve the target |

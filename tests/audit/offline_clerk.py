@@ -1,0 +1,68 @@
+"""A depot's supervisor and device at the offline counter, as docs/offline-counter.md describes them."""
+
+import asyncio
+from itertools import count
+
+from .clients import Client, Transport
+from .formats import ENTRIES_PATH, OFFLINE_CLIENT, OFFLINE_COUNTER_PATH, Endpoint, Json
+from .workload import Workload, list_home_cards
+
+POLL_INTERVAL_S = 0.5
+
+
+class OfflineClerk(Client):
+    """Opens the counter whenever the node cannot commit, and keeps each offline entry until it has a result."""
+
+    def __init__(self, node: Endpoint, transport: Transport, workload: Workload) -> None:
+        super().__init__(OFFLINE_CLIENT, transport)
+        self.node = node
+        self.workload = workload
+        self.ids = (f"offline-{number}" for number in count())
+        self.kept_entries: dict[str, Json] = {}
+        self.is_serving = True
+        # The id of the depot's last issue to a household, which may still wait for a commit.
+        self.last_scan_id: str | None = None
+
+    async def run_counter(self) -> None:
+        """Return once `is_serving` is false, no entry is kept and the node awaits none."""
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if not self.workload.has_registration:
+                if self.is_serving:
+                    continue
+                return
+            counter = await self.call_node(self.node, OFFLINE_COUNTER_PATH, {})
+            if not counter.is_success():
+                continue
+            if counter.reply["is_open"] and self.is_serving:
+                await self.submit_entry()
+            elif counter.reply["can_open"] and self.is_serving:
+                await self.call_node(self.node, OFFLINE_COUNTER_PATH, {}, {"is_open": True})
+            elif await self.resend_entries() and counter.reply["awaits_resend"]:
+                await self.call_node(self.node, OFFLINE_COUNTER_PATH, {}, {"has_every_device_resent": True})
+            elif not (self.is_serving or self.kept_entries or counter.reply["awaits_resend"]):
+                return
+
+    async def submit_entry(self) -> None:
+        generator, depot_count = self.workload.generator, self.workload.depot_count
+        depot = self.node.index if generator.random() < 0.9 else generator.randrange(depot_count)
+        card = generator.choice(list_home_cards(depot, depot_count))
+        fields: Json = {"kind": "basket", "household": card, "lines": self.workload.choose_lines(20)}
+        if self.last_scan_id is not None:
+            fields, self.last_scan_id = {"kind": "reverse", "target_id": self.last_scan_id}, None
+        elif generator.random() < 0.2:
+            fields = {"kind": "receive"} | self.workload.choose_goods(200)
+        request: Json = fields | {"id": next(self.ids), "is_offline": True, "first_tried_height": self.height}
+        exchange = await self.call_node(self.node, ENTRIES_PATH, {}, request)
+        if exchange.is_success() and "offline_tag" in exchange.reply["entry"]:
+            self.kept_entries[request["id"]] = exchange.reply["entry"]
+
+    async def resend_entries(self) -> bool:
+        """Return whether the node has every kept entry."""
+        for entry_id, entry in list(self.kept_entries.items()):
+            exchange = await self.call_node(self.node, ENTRIES_PATH, {}, entry | {"id": entry_id})
+            if not exchange.is_success():
+                return False
+            if exchange.reply["status"] != "pending":
+                del self.kept_entries[entry_id]
+        return True
