@@ -111,6 +111,7 @@ impl Tactic for FalseSummaries {
 }
 
 /// As leader, names members as gateways and head, on any terrain, and gives them a second of each plan with a proposal.
+/// That head also transmits over the relays.
 pub struct FalseBackbone;
 
 impl Tactic for FalseBackbone {
@@ -129,6 +130,7 @@ impl Tactic for FalseBackbone {
                 head_window_count: 10,
                 body_bytes: 90,
             });
+            plan.sections.insert(0, Section::SharedSymbols { is_proposal: false, window_count: 10, body_bytes: 90 });
         }
     }
 }

@@ -3,7 +3,7 @@
 use slotledger_core_api::StepKind;
 use slotledger_crypto::{Aggregate, Signature};
 
-use super::backbone::{remove_idle_backbones, size_plan_sections};
+use super::backbone::{remove_idle_backbones, share_head_windows, size_plan_sections};
 use super::context::Context;
 use super::coverage::{Coverage, find_audience};
 use super::idle::{get_renewal_slots, list_pauses_us};
@@ -134,6 +134,10 @@ impl Leader {
             step.plan.transfer = coverage.size_transfer(step.plan.transfer, source_count);
         }
         size_plan_sections(context, &mut step.plan, source_count);
+        // A false head jams the relays. Nodes then miss blocks, and the channel is no longer steady.
+        if self.reach.is_steady(context) {
+            share_head_windows(&mut step.plan);
+        }
         step
     }
 
