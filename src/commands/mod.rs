@@ -34,6 +34,7 @@ mod sim;
 mod status;
 mod stocktake;
 mod submit;
+mod survey;
 mod token;
 mod verify;
 
@@ -62,6 +63,7 @@ pub enum Command {
     Date(date::Arguments),
     OfflineCounter(offline_counter::Arguments),
     Status(status::Arguments),
+    Survey(survey::Arguments),
     #[cfg(feature = "simulation")]
     Sim(sim::Arguments),
     #[cfg(feature = "simulation")]
@@ -100,6 +102,7 @@ impl Command {
             Self::Messages(arguments) => messages::run(&arguments),
             Self::Stocktake(arguments) => stocktake::run(arguments),
             Self::Status(arguments) => status::run(arguments),
+            Self::Survey(arguments) => survey::run(arguments),
             #[cfg(feature = "simulation")]
             Self::Sim(arguments) => sim::run(arguments),
             #[cfg(feature = "simulation")]

@@ -1,11 +1,13 @@
 //! `slotledger sim`: playing a scenario on a virtual clock.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use slotledger_core_api::Options;
+use slotledger_medium::{LossModel, MeasuredLink, read_measured_links};
 use slotledger_scenario::{Figures, Scenario, Selection};
-use slotledger_sim::{Settings, simulate};
+use slotledger_sim::{Settings, Simulation};
 use tracing_subscriber::EnvFilter;
 
 use super::scenario::print_figures;
@@ -31,9 +33,17 @@ pub struct Arguments {
     /// Set one of the protocol's design switches at every node, as in `checkpoint_interval_blocks=64`.
     #[arg(long = "option", value_name = "NAME=VALUE")]
     options: Vec<String>,
+    /// Replace the losses of the scenario's links with those that `survey --output` has written.
+    #[arg(long = "links", value_name = "FILE")]
+    links_path: Option<PathBuf>,
     /// Print run.json instead of a summary.
     #[arg(long)]
     json: bool,
+}
+
+fn load_links(path: &Path, scenario: &Scenario) -> anyhow::Result<Vec<MeasuredLink>> {
+    ensure!(scenario.medium.loss_model != LossModel::Common, "the loss_model common has no loss for each link");
+    read_measured_links(File::open(path)?, scenario.node_count).map_err(|cause| anyhow!(cause))
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -46,7 +56,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         options,
         ..Settings::default()
     };
-    let run = simulate(&scenario, &settings)?;
+    let mut simulation = Simulation::new(&scenario, &settings)?;
+    if let Some(path) = &arguments.links_path {
+        simulation.set_measured_links(
+            &load_links(path, &scenario).with_context(|| format!("cannot play {}", path.display()))?,
+        );
+    }
+    let run = simulation.finish();
     run.record.write(&arguments.output_directory)?;
     if let Some(violation) = run.violation {
         bail!("an invariant broke with seed {}: {violation}", arguments.seed);

@@ -65,6 +65,7 @@ impl Adversary {
         if !std::mem::replace(&mut self.is_attached, true) {
             self.strategy.lock().coalition.select_targets(node.ledger());
             node.remove_duty_limit();
+            node.stop_sending_survey();
             node.set_policy(Box::new(HostilePolicy(Arc::downgrade(&self.strategy))));
         }
     }

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use slotledger_http_api::{
     AtHeight, Balances, CommitteeChanges, DateReply, DateStatement, Entries, EntryReply, Households, Lots, Messages,
     MovementPage, NewNote, NodeStatus, Note, Notes, Overview, PendingProposals, Prediction, Predictions,
-    ProposalPrediction, ProvisionalChanges, Session, Signers, StockRequests, Stocktake, Transfers, Waybills,
+    ProposalPrediction, ProvisionalChanges, Session, Signers, StockRequests, Stocktake, Survey, Transfers, Waybills,
 };
 use slotledger_ledger::{AdminView, Card, Catalog, HouseholdView, Proposal};
 
@@ -30,6 +30,11 @@ impl Client {
         let status: NodeStatus = self.parse_reply(self.send_read("/v1/status", &[], 0)?, 0)?;
         self.depot.get_or_init(|| status.depot);
         Ok(status)
+    }
+
+    /// Returns the measured radio links, in every state of the node.
+    pub fn get_survey(&self) -> Result<Survey, ClientError> {
+        self.parse_reply(self.send_get("/v1/survey", &[], 0)?, 0)
     }
 
     /// Returns the ledger's date and the depot's, in every state of the node.

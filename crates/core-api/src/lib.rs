@@ -57,4 +57,7 @@ pub trait Core: Send {
 
     /// Returns a snapshot of the core.
     fn get_status(&self, now_us: i64) -> Status;
+
+    /// Returns the measurements of the survey that have reached this node, with its own.
+    fn list_link_measurements(&self) -> Vec<LinkMeasurement>;
 }

@@ -187,3 +187,16 @@ pub struct Counters {
     /// Frames that the node did not transmit because of its duty limit.
     pub duty_limited_frames: u64,
 }
+
+/// What one node has measured of the links to it. It is that node's word, or that of a node which has repeated it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LinkMeasurement {
+    /// The node that has measured.
+    pub receiver: NodeIndex,
+    /// By sender, the share of its frames that arrive, if that part of the measurement is known.
+    pub delivery_percents: Vec<Option<u8>>,
+    /// The age of the oldest part.
+    pub age_us: i64,
+    /// Whether any part is known only from another node.
+    pub is_relayed: bool,
+}

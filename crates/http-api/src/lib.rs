@@ -15,6 +15,7 @@ mod repetitions;
 mod session;
 mod status;
 mod stocktake;
+mod survey;
 
 pub use blocks::{BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, decode_history};
 pub use date::{DateReply, DateSource, DateStatement};
@@ -38,3 +39,4 @@ pub use status::{
     Membership, NodeStatus, RadioHealth,
 };
 pub use stocktake::{Stocktake, StocktakeRow};
+pub use survey::{DepotSurvey, Reach, Survey};

@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::local_clock::LocalClock;
 use crate::loss::LossProcess;
+use crate::measured_links::{MeasuredLink, set_delivery};
 use crate::terrain::generate_links;
 use crate::{
     ChannelConfig, ConfigError, Delivery, FrameRecord, Link, MAX_LEAD_US, MAX_PAYLOAD_BYTES, MAX_QUEUED_FRAMES,
@@ -109,6 +110,20 @@ impl Channel {
     pub fn with_radio(self, radio: RadioParameters) -> Result<Self, ConfigError> {
         radio.validate()?;
         Ok(Self { radio, ..self })
+    }
+
+    /// Replaces the loss and the power of every link. The topology still gives the delays and decides collisions. Call it
+    /// before the first transmission, with the `config` of [`Self::new`], whose `loss_model` must not be `Common`.
+    pub fn set_measured_links(&mut self, config: &ChannelConfig, measured_links: &[MeasuredLink]) {
+        self.links.iter_mut().for_each(|link| set_delivery(link, 0.0));
+        for &MeasuredLink { first_depot, second_depot, delivery_percent } in measured_links {
+            for index in
+                [self.get_link_index(first_depot, second_depot), self.get_link_index(second_depot, first_depot)]
+            {
+                set_delivery(&mut self.links[index], delivery_percent);
+            }
+        }
+        self.loss_process = LossProcess::new(config, &self.links, self.stations.len(), &mut self.rng);
     }
 
     /// Returns the number of nodes.

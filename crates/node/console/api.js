@@ -168,6 +168,11 @@ export class Api {
     return status;
   }
 
+  /** @returns {Promise<import("./survey.js").Survey>} The measured radio links, in every state of the node. */
+  getSurvey() {
+    return this.#send("survey");
+  }
+
   /** @returns {Promise<Catalog>} The catalog on the node's disk, even if the node has not caught up. */
   getStoredCatalog() {
     return this.#send("catalog?allow_stale=true");

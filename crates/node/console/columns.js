@@ -89,6 +89,15 @@ export function renderWaybillLine(catalog, line) {
 }
 
 /**
+ * @param {Catalog} catalog
+ * @param {number} depot
+ * @returns {HTMLElement} The name for a table cell, which even one long word does not widen beyond the page.
+ */
+export function renderDepotName(catalog, depot) {
+  return createElement("span", { className: "depot-name" }, getDepotName(catalog, depot));
+}
+
+/**
  * @param {DepotStatus} row
  * @returns {HTMLElement}
  */
@@ -105,7 +114,7 @@ function renderCondition({ condition, membership }) {
  */
 export function createDepotColumns(catalog) {
   return [
-    { title: "Depot", render: (row) => [getDepotName(catalog, row.depot), renderCondition(row)], className: "key" },
+    { title: "Depot", render: (row) => [renderDepotName(catalog, row.depot), renderCondition(row)], className: "key" },
     {
       title: "Last heard",
       render: ({ last_heard_age_s: ageS }) => (ageS === null ? "Unknown" : `${formatDuration(1000 * ageS)} ago`),

@@ -86,7 +86,7 @@ impl Attack {
             Strategy::Replay | Strategy::Usurp | Strategy::FalseHeight | Strategy::FalseActivity => MILD_MAX_LATENCY_S,
             Strategy::Throttle | Strategy::ImpossibleHeight | Strategy::FalseHops => MILD_MAX_LATENCY_S,
             Strategy::FalseLinks | Strategy::FalseGateways | Strategy::FalseBackbone => MILD_MAX_LATENCY_S,
-            Strategy::FalseNeighbors => MILD_MAX_LATENCY_S,
+            Strategy::FalseNeighbors | Strategy::FalseSurvey => MILD_MAX_LATENCY_S,
             _ => MAX_LATENCY_S,
         };
         let faults = create_strategy_faults(strategy);
@@ -189,6 +189,7 @@ define_tests! {
     survives_false_hops: FalseHops,
     survives_false_links: FalseLinks,
     survives_false_gateways: FalseGateways,
+    survives_false_survey: FalseSurvey,
     survives_false_neighbors: FalseNeighbors,
     survives_false_backbone: FalseBackbone,
     survives_long_pace: LongPace,

@@ -5,8 +5,8 @@ use rand::seq::IteratorRandom;
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::get_neighbor_list_message;
 use slotledger_consensus::wire::{
-    Backbone, BackboneDuty, Frame, LinkClass, LinkRow, MAX_BACKBONE_COUNT, NeighborList, Plan, Proposal, Section,
-    SignedNeighborList, SizeClass, Summary, encode,
+    Backbone, BackboneDuty, Frame, LinkClass, LinkLevel, LinkRow, MAX_BACKBONE_COUNT, NeighborList, Plan, Proposal,
+    Section, SignedNeighborList, SizeClass, Summary, SurveyPart, encode,
 };
 use slotledger_crypto::NodeSet;
 
@@ -49,6 +49,28 @@ impl Tactic for FalseLinks {
                 _ => LinkClass::Dead,
             });
         }
+    }
+}
+
+/// Sends a new part of the survey, in any node's name, instead of each heartbeat. It says that only liars are heard.
+pub struct FalseSurvey;
+
+impl Tactic for FalseSurvey {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        if !matches!(turn.get_frame(), Some(Frame::Heartbeat(..))) {
+            return;
+        }
+        let node_count = context.node.timing().node_count() as u16;
+        let Coalition { members, rng, .. } = &mut *context.coalition;
+        let levels =
+            Vec::from_iter((0..node_count).map(|node| LinkLevel::from_counts(members.contains(node).into(), 1)));
+        let (index, levels) = (0..).zip(levels.chunks(SurveyPart::SENDER_COUNT)).choose(rng).expect("a ring has nodes");
+        turn.set_frame(Frame::Survey(SurveyPart::new(
+            rng.random_range(0..node_count),
+            index,
+            turn.start.slot(),
+            levels,
+        )));
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use slotledger_core_api::{Core, Hold, JobResult, Output, Status, SubmitError, Ticket, Write, WriteId};
+use slotledger_core_api::{
+    Core, Hold, JobResult, LinkMeasurement, Output, Status, SubmitError, Ticket, Write, WriteId,
+};
 use slotledger_ledger::{Date, EncodedEntry, Ledger};
 use slotledger_link::LocalTime;
 
@@ -141,5 +143,9 @@ impl Core for Node {
 
     fn get_status(&self, now_us: i64) -> Status {
         self.build_status(LocalTime(now_us))
+    }
+
+    fn list_link_measurements(&self) -> Vec<LinkMeasurement> {
+        self.grid.survey.list_measurements(self.grid.ticked_slot.unwrap_or_default())
     }
 }

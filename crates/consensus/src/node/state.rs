@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_core_api::{Counters, Options, PendingQueue, Recovery, Setup, SetupError};
-use slotledger_crypto::{Digest, NodeSet};
+use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 use slotledger_link::{GridTime, Link, LocalTime};
 use slotledger_state_sync::Downloader;
 
@@ -36,6 +36,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::schedule::Schedule;
 use crate::signer::Signer;
+use crate::survey::Survey;
 use crate::timing::{HostSpeed, SLOT_US, Slot, Timing};
 use crate::voting::ballot::Ballot;
 use crate::voting::early_vote::EarlyVoteTimer;
@@ -55,6 +56,7 @@ pub(super) struct GridState {
     pub(super) ticked_slot: Option<Slot>,
     /// The slot of this node's last heartbeat.
     pub(super) heartbeat_slot: Slot,
+    pub(super) survey: Survey,
     pub(super) leadership: Leadership,
     pub(super) suspicions: Suspicions,
     pub(super) censorship: CensorshipMonitor,
@@ -78,12 +80,13 @@ pub(super) struct GridState {
 }
 
 impl GridState {
-    pub(super) fn new(generation: u64, timing: Timing, now: GridTime) -> Self {
+    pub(super) fn new(own_index: NodeIndex, generation: u64, timing: Timing, now: GridTime) -> Self {
         Self {
             generation,
             start_slot: now.slot(),
             ticked_slot: None,
             heartbeat_slot: 0,
+            survey: Survey::new(own_index, timing.node_count(), now.slot()),
             leadership: Leadership::new(timing, now),
             suspicions: Suspicions::default(),
             censorship: CensorshipMonitor::default(),
@@ -107,6 +110,7 @@ pub struct Node {
     pub(super) signer: Arc<Signer>,
     pub(super) options: Options,
     pub(super) policy: Box<dyn LeaderPolicy>,
+    pub(super) sends_survey: bool,
     pub(super) rng: ChaCha8Rng,
     /// The time of the latest call.
     pub(super) now: LocalTime,
@@ -188,12 +192,13 @@ impl Node {
             signer: Arc::new(signer),
             options,
             policy: Box::new(HonestPolicy),
+            sends_survey: true,
             rng,
             now,
             next_tick: now,
             timing,
             host_speed: HostSpeed::default(),
-            grid: GridState::new(link.generation(), timing, GridTime::default()),
+            grid: GridState::new(index, link.generation(), timing, GridTime::default()),
             link,
             chain,
             vote_log,

@@ -35,7 +35,7 @@ impl Node {
             self.grid.leadership.set_timing(self.timing);
         }
         if self.grid.generation != self.link.generation() {
-            self.grid = GridState::new(self.link.generation(), self.timing, self.get_grid_time());
+            self.grid = GridState::new(self.signer.index, self.link.generation(), self.timing, self.get_grid_time());
             self.health.record_new_grid(self.now);
             self.network_height.record_current(self.now);
             self.early_vote.record_new_grid(self.now);
@@ -95,6 +95,7 @@ impl Node {
     }
 
     fn update_own_links(&mut self, slot: Slot) {
+        self.grid.survey.advance(self.timing.node_count(), slot);
         if slot.is_multiple_of(LINK_UPDATE_SLOTS) {
             self.grid.peers.record_own_links(self.link.list_links(self.now), slot, self.timing.get_offline_slots());
             self.renew_neighbor_list(slot);

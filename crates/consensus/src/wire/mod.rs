@@ -17,6 +17,7 @@ mod packed;
 mod plan;
 mod proposal;
 mod report;
+mod survey_part;
 
 pub use bounds::{MAX_HEIGHT, MAX_SEGMENT_INDEX, MAX_SLOT, Slot};
 pub use codec::{WireError, decode, encode};
@@ -29,3 +30,4 @@ pub use neighbor_list::{NeighborList, SignedNeighborList};
 pub use plan::*;
 pub use proposal::*;
 pub use report::*;
+pub use survey_part::{LinkLevel, SurveyPart};

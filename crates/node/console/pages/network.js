@@ -5,6 +5,7 @@ import { createElement, createHint, createNote, createPanel, createTable, update
 import { formatDecimal, formatDuration, formatIdentifier, getDepotName } from "../format.js";
 import { createRing } from "../ring.js";
 import { describeState } from "../status-text.js";
+import { createSurveyPanel } from "../survey.js";
 
 /** @import { Column } from "../dom.js" */
 /** @import { Catalog, Context, DepotStatus, Status } from "../types.js" */
@@ -134,7 +135,8 @@ function describeCoordinatorProblems(catalog, status) {
  * @param {Context} context
  * @returns {HTMLElement}
  */
-export function createNetworkPage({ catalog, statusFeed, signal }) {
+export function createNetworkPage(context) {
+  const { catalog, statusFeed, signal } = context;
   const title = createElement("h2");
   const advice = createElement("p");
   const counts = createHint("");
@@ -177,5 +179,5 @@ export function createNetworkPage({ catalog, statusFeed, signal }) {
   statusFeed.addEventListener("change", update, { signal });
   details.element.ontoggle = update;
   update();
-  return createElement("div", {}, summary, depotPanel, details.element);
+  return createElement("div", {}, summary, depotPanel, createSurveyPanel(context), details.element);
 }

@@ -100,6 +100,7 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(offline_counter::get_offline_counter, offline_counter::update_offline_counter))
         .routes(routes!(node::get_genesis))
         .routes(routes!(node::get_status))
+        .routes(routes!(node::get_survey))
         .routes(routes!(node::get_session))
         .routes(routes!(tokens::list_tokens, tokens::add_token))
         .routes(routes!(tokens::revoke_token))

@@ -6,7 +6,8 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use slotledger_http_api::{NodeStatus, Role, Session};
+use slotledger_http_api::{NodeStatus, Role, Session, Survey};
+use slotledger_survey::analyze_links;
 use tokio_util::io::ReaderStream;
 
 use super::auth::Principal;
@@ -49,6 +50,13 @@ pub(super) async fn get_status(
     parameters.wait_for_height(&shared).await;
     let status = collect_status(&shared, parameters.min_height);
     ([(HEIGHT_HEADER, status.height)], Json(status))
+}
+
+/// Get the measured radio links, the depots that they do not serve, and those that should coordinate
+#[utoipa::path(get, path = "/v1/survey", responses((status = 200, description = "The survey", body = Survey)))]
+pub(super) async fn get_survey(State(shared): SharedState) -> Json<Survey> {
+    let ledger = shared.view.borrow().ledger.clone();
+    Json(analyze_links(&ledger, shared.config.index, &shared.driver.list_link_measurements()))
 }
 
 /// Get the holder of the request's token
