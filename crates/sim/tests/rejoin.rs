@@ -503,16 +503,18 @@ fn false_resume_height_commits_nothing() {
     }
 }
 
-/// In a valley and on a ridge, most nodes cannot hear every other one.
+/// In a valley and on a ridge, most nodes cannot hear every other one. In the last seed, 12 members forge signed heights.
 #[test]
 fn resumed_nodes_wait_for_exactly_the_depot_that_is_off_until_it_is_named_absent() {
     for (topology, hilltop_count) in [(Topology::Full, 0), (Topology::Valley, 0), (Topology::Ridge, 3)] {
-        for seed in 0..3 {
+        for seed in 0..4 {
             let (lost_nodes, off_node) = (Vec::from_iter(0..40), 47);
-            let faults = vec![
+            let mut faults = vec![
                 create_fault(FaultKind::Wipe, &lost_nodes, 40, 45),
                 create_fault(FaultKind::Crash, &[off_node], 30, 999),
             ];
+            let forgery = FaultKind::Byzantine(Strategy::ForgeHeightProofs);
+            faults.extend((seed == 3).then(|| create_fault(forgery, &Vec::from_iter(48..60), 150, 999)));
             let mut scenario = create_quiet_scenario(60, 520, faults);
             (scenario.medium.topology, scenario.medium.hilltop_count) = (topology, hilltop_count);
             let mut simulation = start_simulation(&scenario, 0, seed);

@@ -119,6 +119,33 @@ fn hostile_depots_that_start_first_stay_outside_until_the_wave_enters() {
     }
 }
 
+/// The wave would stall the ledger if it entered before its depots have started.
+#[test]
+fn false_readiness_of_f_founders_admits_no_wave() {
+    const START_S: i64 = 300;
+    let faults = vec![
+        create_fault(FaultKind::Crash, &Vec::from_iter(7..25), 0, START_S),
+        create_fault(FaultKind::Byzantine(Strategy::FalseReadiness), &[5, 6], 40, 999),
+    ];
+    let scenario =
+        Scenario { node_count: 25, duration_us: 600 * SECOND_US, workload: Vec::new(), ..create_scenario(faults) };
+    let settings = Settings { has_officer: true, outside_node_count: 25 - FOUNDER_COUNT, ..create_settings(1) };
+    let mut simulation = Simulation::new(&scenario, &settings).unwrap();
+    let mut officers = Officers::new(0, &[(60 * SECOND_US, Change::AddDepots(25 - FOUNDER_COUNT))]);
+    for time_s in 30..START_S {
+        simulation.run_until(time_s * SECOND_US);
+        officers.advance(&mut simulation).unwrap();
+    }
+    let ledger = simulation.get_ledger(0).unwrap();
+    let has_reported_all =
+        |depot| ledger.create_readiness_report(depot, ledger.committee().get_link_depots()).is_none();
+    assert_eq!(ledger.committee().members().len(), FOUNDER_COUNT);
+    assert_eq!(Vec::from_iter((0..7).filter(|&depot| has_reported_all(depot))), [5, 6]);
+    simulation.run_until(599 * SECOND_US);
+    assert_eq!(simulation.get_ledger(0).unwrap().committee().members().len(), 25);
+    assert_eq!(simulation.finish().violation, None);
+}
+
 #[test]
 fn founders_that_are_off_or_wiped_during_two_waves_return() {
     let waves = [(60, 16), (300, 31)].map(|(at_s, node_count)| Wave { at_s, node_count });

@@ -2,13 +2,18 @@
 
 use std::sync::Arc;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN};
 use slotledger_consensus::chain::Candidate;
 use slotledger_consensus::statement::{BatchScope, get_batch_message};
+use slotledger_consensus::timing::Timing;
 use slotledger_consensus::wire::*;
 use slotledger_core_api::{Core, SubmitError};
-use slotledger_crypto::NodeSet;
-use slotledger_ledger::{Batch, EncodedEntry, Entry, Ledger, Line};
+use slotledger_crypto::{Aggregate, NodeSet, Signature};
+use slotledger_ledger::{Batch, Bundle, Catalog, EncodedEntry, Entry, Ledger, Line, Operation};
+use slotledger_radio::RadioParameters;
+use slotledger_row_codec::RowModel;
 
 use crate::INELIGIBLE;
 use crate::harness::{LEADER, Script, TARGET, create_issue, create_key};
@@ -217,5 +222,20 @@ fn a_depot_refuses_entries_right_after_a_long_pause() {
         script.ensure_lease();
         let host = &mut script.host;
         assert_eq!(host.node.submit(host.now_us + pause_s * 1_000_000, 1, create_issue(1)), expected, "{pause_s} s");
+    }
+}
+
+/// Otherwise hostile coordinators could leave out their own removal, and no forwarded batch would prove it (rule O6).
+#[test]
+fn each_fragment_of_a_new_list_of_coordinators_fits_in_an_unscheduled_batch() {
+    let (catalog, mut rng) = (Catalog::default(), ChaCha8Rng::seed_from_u64(1));
+    let max_bytes = Timing::new(RadioParameters::DEFAULT, 150).get_owner_body_bytes() - UNSCHEDULED_BATCH_HEADER_BYTES;
+    for nonce in 0..200 {
+        let bundle = Bundle::new(nonce, 0, vec![Operation::SetCoordinators { depots: vec![3, 140, 77] }], &catalog);
+        let aggregate = Aggregate { signers: NodeSet::full(3), signature: Signature(rng.random()) };
+        for request in bundle.to_signed_requests(aggregate).unwrap() {
+            let entries = [request.resolve(&catalog).unwrap()];
+            assert_eq!(RowModel::new().encode_prefix(&entries, max_bytes).0, 1, "{request:?}");
+        }
     }
 }

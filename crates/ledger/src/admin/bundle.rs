@@ -71,7 +71,7 @@ impl Bundle {
 
     /// Returns the `admin` requests to submit, in this order, at one depot. The last one's outcome is the bundle's.
     pub fn to_signed_requests(&self, aggregate: Aggregate) -> Result<Vec<EntryRequest>, AdminError> {
-        AdminMessage::SignedBundle { aggregate, body: &encode_value(self) }.to_requests()
+        AdminMessage::SignedBundle { aggregate, body: &encode_value(self) }.to_operation_requests(&self.operations)
     }
 
     pub(crate) fn create_message(chain_id: &Digest, body: &[u8]) -> Vec<u8> {

@@ -4,13 +4,15 @@ use slotledger_crypto::{Aggregate, NodeSet};
 
 use super::{AdminError, publication::Approval};
 use crate::{
-    EntryKind, EntryRequest, Fragment, MAX_FRAGMENT_BYTES,
+    EntryKind, EntryRequest, Fragment, MAX_FRAGMENT_BYTES, Operation,
     certificate::{take_aggregate, write_aggregate},
     state::encode_value,
 };
 
 /// The largest encoded message.
 pub const MAX_OPERATION_BYTES: usize = 256 * MAX_FRAGMENT_BYTES;
+/// A fragment of this size fits in its depot's own slot, so coordinators that leave it out are proven to censor.
+const OWNER_WINDOW_FRAGMENT_BYTES: usize = 14;
 
 const KIND_SIGNED_PROPOSAL: u8 = 1;
 const KIND_SIGNED_BUNDLE: u8 = 2;
@@ -77,8 +79,15 @@ impl<'a> AdminMessage<'a> {
         self.split_into_requests(MAX_FRAGMENT_BYTES)
     }
 
-    /// Like [`Self::to_requests`], with at most `fragment_bytes` in each fragment.
-    pub fn split_into_requests(&self, fragment_bytes: usize) -> Result<Vec<EntryRequest>, AdminError> {
+    /// Like [`Self::to_requests`], for a message that authorizes `operations`.
+    pub fn to_operation_requests(&self, operations: &[Operation]) -> Result<Vec<EntryRequest>, AdminError> {
+        match operations {
+            [Operation::SetCoordinators { .. }] => self.split_into_requests(OWNER_WINDOW_FRAGMENT_BYTES),
+            _ => self.to_requests(),
+        }
+    }
+
+    fn split_into_requests(&self, fragment_bytes: usize) -> Result<Vec<EntryRequest>, AdminError> {
         let bytes = self.encode();
         let last_index =
             u8::try_from((bytes.len() - 1) / fragment_bytes).map_err(|_| AdminError::TooLarge(bytes.len()))?;

@@ -11,8 +11,6 @@ use crate::{Date, EntryRequest, state::encode_value};
 
 /// An `effective_height` from this value on, which no ledger reaches, is this value plus the days since 1970.
 const EFFECTIVE_DATE_BASE: u64 = 1_000_000_000_000_000;
-/// A fragment of this size fits in its depot's own slot, so the coordinators cannot refuse it without proof of censorship.
-const OWNER_WINDOW_FRAGMENT_BYTES: usize = 14;
 const SIGNATURE_DOMAIN: &[u8] = b"slotledger/1/admin";
 
 /// An operation with the fields that prevent its replay.
@@ -99,10 +97,7 @@ impl SignedProposal {
     /// Returns the `admin` requests to submit, in this order, at one depot. The last one's outcome is the operation's.
     pub fn to_requests(&self) -> Result<Vec<EntryRequest>, AdminError> {
         let message = AdminMessage::SignedProposal { aggregate: self.aggregate, body: &encode_value(&self.proposal) };
-        match self.proposal.operation {
-            Operation::SetCoordinators { .. } => message.split_into_requests(OWNER_WINDOW_FRAGMENT_BYTES),
-            _ => message.to_requests(),
-        }
+        message.to_operation_requests(std::slice::from_ref(&self.proposal.operation))
     }
 
     /// Decodes the concatenated data of all fragments. It does not verify the signatures.

@@ -1,0 +1,87 @@
+//! False evidence that absent depots run: in the exchange of signed heights, and before a wave (rules R6, W2 and W3).
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use slotledger_consensus::statement::get_last_block_message;
+use slotledger_consensus::timing::{LEAD_US, Slot};
+use slotledger_consensus::wire::{Frame, Heartbeat, HeightProof, Position, Profile, Report, SizeClass};
+use slotledger_crypto::Aggregate;
+use slotledger_link::GridTime;
+
+use super::entries::BatchSource;
+use super::reports::fill_status_window;
+use super::{Context, Tactic, Turn};
+
+/// Fills its owner windows with sums of signed heights. Half name every member as a signer. The others are valid, and add
+/// the coalition's signatures to an overheard sum, so that such sums overlap and cannot be added.
+#[derive(Default)]
+pub struct ForgeHeightProofs {
+    overheard_sum: Option<Aggregate>,
+}
+
+impl Tactic for ForgeHeightProofs {
+    fn observe_frame(&mut self, context: &mut Context, decode: &dyn Fn() -> Option<Turn>) {
+        if let Some(Frame::HeightProof(proof)) = decode().as_ref().and_then(Turn::get_frame)
+            && proof.aggregate.signers != context.node.chain().ledger().committee().members()
+        {
+            self.overheard_sum = Some(proof.aggregate);
+        }
+    }
+
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        if !turn.is_owner_window() || !matches!(turn.get_frame(), Some(Frame::Heartbeat(..) | Frame::HeightProof(_))) {
+            return;
+        }
+        let ledger = context.node.chain().ledger();
+        let message = get_last_block_message(&ledger.chain_id(), ledger.height());
+        let Some(mut aggregate) = context.coalition.add_votes(&message, self.overheard_sum) else { return };
+        if context.coalition.rng.random() {
+            aggregate.signers = ledger.committee().members();
+        }
+        let requested_member = context.coalition.members.iter().choose(&mut context.coalition.rng);
+        turn.set_frame(Frame::HeightProof(HeightProof { requested_member: requested_member.unwrap_or(0), aggregate }));
+    }
+}
+
+/// Reports every joining depot as ready. The coalition's first member also sends healthy heartbeats in their slots, so
+/// that honest members would report them too.
+#[derive(Default)]
+pub struct FalseReadiness {
+    source: BatchSource,
+    last_slot: Slot,
+}
+
+impl FalseReadiness {
+    /// A request in which the report of the largest ring fits.
+    const REQUEST_BYTES: usize = 80;
+}
+
+impl Tactic for FalseReadiness {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        let ledger = context.node.chain().view().get_tip_ledger();
+        let Some(entry) = ledger.create_readiness_report(context.index, ledger.committee().get_link_depots()) else {
+            return;
+        };
+        fill_status_window(turn);
+        turn.iter_reports().for_each(|report| report.request = SizeClass::round_up(Self::REQUEST_BYTES));
+        self.source.build_chunk(context, turn, |_, _| vec![entry]).into_iter().for_each(|chunk| turn.set_frame(chunk));
+    }
+
+    fn handle_timer(&mut self, context: &mut Context) {
+        let (slot, chain) = ((context.time + LEAD_US).slot() + 1, context.node.chain());
+        let is_joining = chain.ledger().committee().joining_depots().contains(context.node.link().get_owner(slot));
+        // A depot that has started keeps its slot, since a collision would only jam it.
+        let is_absent = !context.node.link().has_current_beacon(context.node.link().get_owner(slot));
+        if std::mem::replace(&mut self.last_slot, slot) != slot
+            && is_joining
+            && is_absent
+            && context.coalition.get_rank() == 0
+        {
+            let mut turn = Turn::new(GridTime::of_slot(slot), None, context.node.timing().get_owner_body_bytes());
+            let profile = Some(Profile::default());
+            let heartbeat = Heartbeat { profile, ..Heartbeat::new(Position::Chain(chain.height())) };
+            turn.set_frame(Frame::Heartbeat(Report::default(), heartbeat));
+            context.send_turn(turn);
+        }
+    }
+}
