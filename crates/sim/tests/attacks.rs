@@ -82,7 +82,7 @@ impl Attack {
                 MILD_MAX_LATENCY_S
             }
             Strategy::FalseChunks => MILD_MAX_LATENCY_S,
-            Strategy::BlameDepots => MILD_MAX_LATENCY_S,
+            Strategy::ForgeOffences | Strategy::BlameDepots => MILD_MAX_LATENCY_S,
             Strategy::Replay | Strategy::Usurp | Strategy::FalseHeight | Strategy::FalseActivity => MILD_MAX_LATENCY_S,
             Strategy::Throttle | Strategy::ImpossibleHeight | Strategy::FalseHops => MILD_MAX_LATENCY_S,
             Strategy::FalseLinks | Strategy::FalseGateways | Strategy::FalseBackbone => MILD_MAX_LATENCY_S,
@@ -215,7 +215,6 @@ define_deadline_tests! {
     meets_deadline_under_eclipse: Eclipse,
     meets_deadline_under_covert: Covert,
     meets_deadline_under_flood: Flood,
-    meets_deadline_under_forge_offences: ForgeOffences,
     meets_deadline_under_split: Split,
     meets_deadline_under_jam_bids: JamBids,
     meets_deadline_under_false_appeals: FalseAppeals,

@@ -1,4 +1,4 @@
-//! This node's own trial or term: when it plans next, and when it gives up (rules L5 and C5).
+//! This node's own trial or term: when it plans next, and when it gives up (rules L5, C5 and C6).
 
 use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_ledger::Ledger;
@@ -216,11 +216,16 @@ impl OwnTerm {
         let is_coordinator = leadership.roster().contains(context.index);
         let may_defer = is_coordinator && !leadership.is_certified();
         let min_frame_count = if may_defer { MIN_JAMMING_FRAME_COUNT } else { MIN_FOREIGN_FRAME_COUNT };
-        let is_overlapped = std::mem::take(&mut self.foreign_frame_count) >= min_frame_count;
+        let frame_count = std::mem::take(&mut self.foreign_frame_count);
+        let is_overlapped = frame_count >= min_frame_count;
+        self.leader.is_jammed = frame_count >= MIN_FOREIGN_FRAME_COUNT || self.leader.is_jammed && frame_count > 0;
         let asked_count = schedule.get_senders(|duty| matches!(duty, Duty::Vote | Duty::Chunk(_))).len();
         let is_disturbed = is_overlapped
             && 2 * known_nodes.len() < asked_count
             && (!schedule.chunks.is_empty() || vote_count < committee.quorum());
+        if is_disturbed && self.leader.is_jammed {
+            self.leader.record_unanswered_plan();
+        }
         if is_disturbed && may_defer {
             // One burst of a jammer must not pass over a coordinator.
             return if self.was_deferred || !context.is_handover() { Verdict::Resign } else { Verdict::Defer };

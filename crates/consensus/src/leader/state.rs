@@ -69,6 +69,8 @@ pub(crate) struct Leader {
     pub(super) round_slots: Slot,
     /// The end of the latest delay of rule U4.
     pub(super) round_start: GridTime,
+    /// Whether a member transmits over this leader's plans, so that only a short round fits in a lease (rule C6).
+    pub(super) is_jammed: bool,
     /// The lowest pace of the term's leases.
     pub(super) min_pace: u16,
     /// The end of the lease before the current poll.
@@ -115,6 +117,7 @@ impl Leader {
             idle_start: GridTime::default(),
             round_slots: claim.pace.into(),
             round_start: GridTime::default(),
+            is_jammed: false,
             min_pace: claim.pace,
             previous_lease_end: 0,
             airtime_us: 0,
