@@ -127,8 +127,9 @@ fn false_readiness_of_f_founders_admits_no_wave() {
         create_fault(FaultKind::Crash, &Vec::from_iter(7..25), 0, START_S),
         create_fault(FaultKind::Byzantine(Strategy::FalseReadiness), &[5, 6], 40, 999),
     ];
+    let (duration_us, coordinators) = (600 * SECOND_US, vec![0, 1, 2]);
     let scenario =
-        Scenario { node_count: 25, duration_us: 600 * SECOND_US, workload: Vec::new(), ..create_scenario(faults) };
+        Scenario { node_count: 25, duration_us, coordinators, workload: Vec::new(), ..create_scenario(faults) };
     let settings = Settings { has_officer: true, outside_node_count: 25 - FOUNDER_COUNT, ..create_settings(1) };
     let mut simulation = Simulation::new(&scenario, &settings).unwrap();
     let mut officers = Officers::new(0, &[(60 * SECOND_US, Change::AddDepots(25 - FOUNDER_COUNT))]);

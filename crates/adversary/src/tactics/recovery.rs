@@ -2,15 +2,18 @@
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use slotledger_consensus::batch::OfferedBatch;
+use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::get_last_block_message;
 use slotledger_consensus::timing::{LEAD_US, Slot};
 use slotledger_consensus::wire::{Frame, Heartbeat, HeightProof, Position, Profile, Report, SizeClass};
-use slotledger_crypto::Aggregate;
+use slotledger_crypto::{Aggregate, NodeIndex};
+use slotledger_ledger::{EncodedEntry, Ledger};
 use slotledger_link::GridTime;
 
 use super::entries::BatchSource;
 use super::reports::fill_status_window;
-use super::{Context, Tactic, Turn};
+use super::{Coalition, Context, LeaderContext, Tactic, Turn};
 
 /// Fills its owner windows with sums of signed heights. Half name every member as a signer. The others are valid, and add
 /// the coalition's signatures to an overheard sum, so that such sums overlap and cannot be added.
@@ -56,26 +59,55 @@ impl FalseReadiness {
     const REQUEST_BYTES: usize = 80;
 }
 
+fn create_false_report(ledger: &Ledger, depot: NodeIndex) -> Option<EncodedEntry> {
+    ledger.create_readiness_report(depot, ledger.committee().get_link_depots())
+}
+
 impl Tactic for FalseReadiness {
     fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
         let ledger = context.node.chain().view().get_tip_ledger();
-        let Some(entry) = ledger.create_readiness_report(context.index, ledger.committee().get_link_depots()) else {
+        if ledger.committee().joining_depots().is_empty() {
             return;
-        };
+        }
+        // The core's own report is true, and must not replace the false one.
+        let entry = create_false_report(ledger, context.index);
+        let request = SizeClass::round_up(if entry.is_some() { Self::REQUEST_BYTES } else { 0 });
+        if matches!(turn.duty, Some(Duty::Contention(_)))
+            || matches!(turn.get_frame(), Some(Frame::UnscheduledBatch(..)))
+        {
+            turn.variants.clear();
+        }
         fill_status_window(turn);
-        turn.iter_reports().for_each(|report| report.request = SizeClass::round_up(Self::REQUEST_BYTES));
-        self.source.build_chunk(context, turn, |_, _| vec![entry]).into_iter().for_each(|chunk| turn.set_frame(chunk));
+        turn.iter_reports().for_each(|report| report.request = request);
+        if matches!(turn.duty, Some(Duty::Chunk(_))) {
+            turn.variants.clear();
+            let chunk = self.source.build_chunk(context, turn, |_, _| Vec::from_iter(entry));
+            chunk.into_iter().for_each(|chunk| turn.set_frame(chunk));
+        }
+    }
+
+    fn edit_batches(
+        &mut self,
+        context: &LeaderContext,
+        _: &mut Coalition,
+        parent: &Ledger,
+        batches: &mut Vec<OfferedBatch>,
+    ) {
+        if !parent.committee().joining_depots().is_empty() {
+            batches.retain(|offer| offer.batch.depot != context.index);
+        }
     }
 
     fn handle_timer(&mut self, context: &mut Context) {
         let (slot, chain) = ((context.time + LEAD_US).slot() + 1, context.node.chain());
         let is_joining = chain.ledger().committee().joining_depots().contains(context.node.link().get_owner(slot));
-        // A depot that has started keeps its slot, since a collision would only jam it.
+        // A depot that starts keeps half of its slots until it is heard, since collisions would only jam it.
         let is_absent = !context.node.link().has_current_beacon(context.node.link().get_owner(slot));
         if std::mem::replace(&mut self.last_slot, slot) != slot
             && is_joining
             && is_absent
             && context.coalition.get_rank() == 0
+            && context.coalition.rng.random()
         {
             let mut turn = Turn::new(GridTime::of_slot(slot), None, context.node.timing().get_owner_body_bytes());
             let profile = Some(Profile::default());
