@@ -11,7 +11,7 @@ use crate::wire::Lease;
 pub struct Support {
     /// The lease or trial under which they were cast.
     pub tenure: Lease,
-    /// The lease that they grant, if they lack at most `f / 4` votes. Liars can hardly get those without a quorum's.
+    /// The lease that they grant, if they lack at most one vote, or `f / 4`. Liars can hardly get those without a quorum's.
     pub endorsed_lease: Option<Lease>,
 }
 
