@@ -45,9 +45,7 @@ impl FromStr for Cursor {
         let cursor = text.split_once('-').and_then(|(height, hash)| {
             Some(Self { height: height.parse().ok()?, hash_prefix: hex::FromHex::from_hex(hash).ok()? })
         });
-        cursor.ok_or_else(|| {
-            Problem::new(StatusCode::BAD_REQUEST, format!("after is {text:?}, expected a page's cursor"))
-        })
+        cursor.ok_or_else(|| Problem::unprocessable(format!("after is {text:?}, expected a page's cursor")))
     }
 }
 
@@ -73,6 +71,7 @@ pub(super) struct FeedParameters {
     (status = 200, description = "The next page", body = AtHeight<MovementPage>),
     (status = 409, description = "The cursor is from another ledger or another history"),
     (status = 410, description = "The node lacks the movements that come next"),
+    (status = 422, description = "`after` is no cursor, or is given with `after_height`"),
 ))]
 pub(super) async fn get_movements(
     State(shared): SharedState,
@@ -81,7 +80,7 @@ pub(super) async fn get_movements(
     readable: Readable,
 ) -> Result<Response, Problem> {
     if after.is_some() && after_height.is_some() {
-        return Err(Problem::new(StatusCode::BAD_REQUEST, "after and after_height are mutually exclusive"));
+        return Err(Problem::unprocessable("after and after_height are mutually exclusive"));
     }
     let cursor = after.filter(|text| !text.is_empty()).map(|text| text.parse::<Cursor>()).transpose()?;
     let mut height = cursor.map(|cursor| cursor.height).or(after_height).unwrap_or(0);
@@ -129,8 +128,8 @@ pub(super) async fn get_movements(
 fn find_last_height(shared: &Shared, height: u64) -> Result<u64, Problem> {
     let view = shared.view.borrow().clone();
     let migration_height = query_storage(shared, |reader| reader.get_height_without_movements())?;
-    let mut gaps = view.gaps.iter().map(|gap| (gap.first_height, gap.last_height)).chain([(1, migration_height)]);
-    let next_gap = gaps.by_ref().filter(|&(_, last_height)| last_height > height).min();
+    let gaps = view.gaps.iter().map(|gap| (gap.first_height, gap.last_height)).chain([(1, migration_height)]);
+    let next_gap = gaps.filter(|&(_, last_height)| last_height > height).min();
     match next_gap {
         None => Ok(view.ledger.height()),
         Some((first_height, _)) if first_height > height + 1 => Ok(first_height - 1),

@@ -33,7 +33,8 @@ pub(super) fn complete_description(mut description: OpenApi) -> String {
     components.schemas.extend(schemas);
     let api_paths = description.paths.paths.iter_mut().filter(|(path, _)| path.starts_with("/v1/"));
     api_paths
-        .flat_map(|(_, item)| item.get.iter_mut().chain(&mut item.post).chain(&mut item.put))
+        .flat_map(|(_, item)| [&mut item.get, &mut item.post, &mut item.put, &mut item.delete])
+        .flatten()
         .for_each(add_error_responses);
     let mut json = serde_json::to_value(description).expect("the description is serializable");
     describe_unsigned_integers(&mut json);

@@ -56,6 +56,7 @@ pub(super) struct EntryPrediction {
 /// entries may commit first and change the outcome, so it is no basis for handing over goods.
 #[utoipa::path(post, path = "/v1/predictions", params(ReadParameters), request_body = EntryRequest, responses(
     (status = 200, description = "The outcome if the entry were submitted now", body = AtHeight<EntryPrediction>),
+    (status = 409, description = "The entry is offline, and the offline counter is not open"),
 ))]
 pub(super) async fn predict_outcome(
     State(shared): SharedState,

@@ -89,8 +89,8 @@ fn gap_is_an_error_until_restore_fills_it() {
         ("after=2-0011223344556677", 409, "another ledger"),
         ("after=0-0011223344556677", 409, "another ledger"),
         ("after=99-0011223344556677", 503, "99"),
-        ("after=2", 400, "expected a page's cursor"),
-        ("after=2&after_height=2", 400, "mutually exclusive"),
+        ("after=2", 422, "expected a page's cursor"),
+        ("after=2&after_height=2", 422, "mutually exclusive"),
     ] {
         read_page(&depot, query).assert_problem(status, detail);
     }

@@ -94,6 +94,7 @@ fn create_submission(ticket: u64, entry: &EncodedEntry, rng: &mut ChaCha8Rng) ->
 }
 
 /// The certificates have their real size but random signatures, which a restart does not check.
+/// `SLOTLEDGER_DAY_COUNT` shortens the history.
 #[test]
 #[ignore = "writes over 1 GB to the directory in SLOTLEDGER_YEAR_DIRECTORY and takes several minutes"]
 fn generate_year_of_history() {
@@ -114,7 +115,8 @@ fn generate_year_of_history() {
     assert_eq!(ledger.height(), 0, "the directory already has history");
     let (mut last_ticket, mut entry_count, mut rejection_count) = (0, 0, 0);
     let mut snapshot_ledgers = Vec::new();
-    for _ in 0..DAY_COUNT {
+    let day_count = std::env::var("SLOTLEDGER_DAY_COUNT").map_or(DAY_COUNT, |text| text.parse().unwrap());
+    for _ in 0..day_count {
         let mut batch = WriteBatch::default();
         for block_index in 0..BLOCKS_PER_DAY {
             let block = generate_block(&ledger, block_index, &mut rng);
