@@ -64,6 +64,6 @@ fn a_disk_that_is_rolled_back_within_an_outage_serves_nobody_until_the_handovers
     assert_eq!(get_stock(&deployment.connect(0, CLERK), 0, ITEM), 990);
     expect_success(run_as_supervisor(&deployment, "export archive ledger.archive"));
     let exceptions = expect_success(deployment.run_offline("report exceptions ledger.archive --month 2027-03"));
-    let rows = Vec::from_iter(exceptions.lines().filter(|row| row.starts_with("offline_issue")));
+    let rows = Vec::from_iter(exceptions.lines().filter(|row| row.contains(",offline_issue,")));
     assert!(matches!(rows[..], [row] if row.contains("suspended") && row.contains("2027-03-02")), "{exceptions}");
 }
