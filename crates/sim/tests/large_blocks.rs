@@ -1,4 +1,4 @@
-//! Nodes decode large proposals from the chunks that they have overheard (rule D11).
+//! Nodes decode large proposals from the chunks that they have overheard (rules D10 and D11).
 
 #[allow(dead_code, reason = "each test executable uses a part of it")]
 mod common;
@@ -36,20 +36,29 @@ fn sum_leader_bytes(record: &RunRecord) -> usize {
     LOAD_S.step_by(10).map(sum_interval).sum()
 }
 
-/// With whole proposals and its plans, the leader sends 5 bytes per entry.
+/// With its plans, the leader sends 5 bytes per entry in whole proposals, and about 3 with manifests alone.
 #[test]
 fn leader_sends_fewer_bytes_than_whole_proposals_would_take() {
     let (scenario, record) = play_load(400.0, Vec::new());
     let committed_per_s = Figures::compute(&scenario, &record, &Selection::default()).committed_per_s;
     let entry_bytes = sum_leader_bytes(&record) as f64 / (400 * LOAD_S.count()) as f64;
-    assert!(committed_per_s > 300.0 && entry_bytes < 4.2, "{entry_bytes} bytes at {committed_per_s} entries/s");
+    assert!(committed_per_s > 300.0 && entry_bytes < 2.0, "{entry_bytes} bytes at {committed_per_s} entries/s");
+}
+
+fn check_deadline_under(strategy: Strategy, rate_per_s: f64) {
+    let nodes = Vec::from_iter((1..NODE_COUNT).step_by(3));
+    let fault = create_fault(FaultKind::Byzantine(strategy), &nodes, 80, DURATION_S);
+    let (scenario, record) = play_load(rate_per_s, vec![Fault { until_us: None, ..fault }]);
+    let figures = Figures::compute(&scenario, &record, &Selection::default());
+    assert!(figures.accepted_max_s <= 45.0, "{figures:?}");
 }
 
 #[test]
 fn false_chunks_in_large_blocks_make_no_accepted_entry_late() {
-    let nodes = Vec::from_iter((1..NODE_COUNT).step_by(3));
-    let fault = create_fault(FaultKind::Byzantine(Strategy::FalseChunks), &nodes, 80, DURATION_S);
-    let (scenario, record) = play_load(150.0, vec![Fault { until_us: None, ..fault }]);
-    let figures = Figures::compute(&scenario, &record, &Selection::default());
-    assert!(figures.accepted_max_s <= 45.0, "{figures:?}");
+    check_deadline_under(Strategy::FalseChunks, 150.0);
+}
+
+#[test]
+fn false_parity_in_large_blocks_makes_no_accepted_entry_late() {
+    check_deadline_under(Strategy::FalseParity, 500.0);
 }

@@ -300,18 +300,16 @@ fn common_loss_meets_the_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: late entries under overload")]
 fn overload_meets_the_deadline() {
     let (mut scenario, _) = load_template("counter_capacity").generate(SEED).unwrap();
     scenario.duration_us = 200 * SECOND_US;
-    for seed in 1..=4 {
-        let (load, mut rng) =
-            (LoadPhase { from_s: 60, until_s: 100, rate_per_s: 800.0 }, ChaCha8Rng::seed_from_u64(seed));
+    for (seed, rate_per_s) in (1..).zip([800.0, 800.0, 1100.0, 1500.0]) {
+        let (load, mut rng) = (LoadPhase { from_s: 60, until_s: 100, rate_per_s }, ChaCha8Rng::seed_from_u64(seed));
         scenario.workload = generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut rng);
         let entries = play_scenario(&scenario, seed).entries;
         let waits_us = entries.iter().filter_map(|entry| Some(entry.commit_us? - entry.accepted_us?));
         let wait_s = waits_us.max().unwrap() as f64 / SECOND_US as f64;
-        assert!(wait_s <= DEADLINE_S, "known bug: late entries under overload: {wait_s} s with seed {seed}");
+        assert!(wait_s <= DEADLINE_S, "{wait_s} s at {rate_per_s} entries/s with seed {seed}");
     }
 }
 

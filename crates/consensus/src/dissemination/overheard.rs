@@ -13,11 +13,21 @@ use crate::wire::{Grants, HashPrefix, Manifest, ObjectId, Rows, encode};
 /// The most chunks that a node keeps. The largest block has fewer than 600.
 const MAX_CHUNK_COUNT: usize = 1024;
 
+/// How a chunk was on air, which determines how many nodes have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exposure {
+    /// Once, from its depot.
+    Direct,
+    /// From a relay too.
+    Forwarded,
+    /// In a plan with parity.
+    Coded,
+}
+
 struct Chunk {
     /// The part of the batch's rows.
     bytes: Vec<u8>,
-    /// Whether it came from its depot, and not from a relay.
-    is_direct: bool,
+    exposure: Exposure,
 }
 
 /// The chunks since the last proposal.
@@ -26,6 +36,8 @@ pub struct OverheardChunks {
     /// The leader and the parent of their grants.
     round: Option<(NodeIndex, HashPrefix)>,
     signers: NodeSet,
+    /// Whether the latest grants have parity.
+    has_parity: bool,
     /// By depot and offset in its rows.
     chunks: BTreeMap<(NodeIndex, usize), Chunk>,
 }
@@ -33,12 +45,12 @@ pub struct OverheardChunks {
 impl OverheardChunks {
     /// Follows the `grants` of a plan of `leader`. A depot that has caught up since the last pass answers
     /// its repeated grant with other bytes, so its earlier chunks are dropped.
-    pub fn record_grants(&mut self, leader: NodeIndex, grants: &Grants) {
+    pub fn record_grants(&mut self, leader: NodeIndex, grants: &Grants, has_parity: bool) {
         if !grants.depots.is_empty() && self.round != Some((leader, grants.parent)) {
             *self = Self { round: Some((leader, grants.parent)), ..Self::default() };
         }
         self.chunks.retain(|(depot, _), _| !grants.depots.contains(*depot));
-        self.signers = self.signers.union(&grants.signers);
+        (self.signers, self.has_parity) = (self.signers.union(&grants.signers), has_parity);
     }
 
     /// Adds the `data` of `chunk`. A relay's copy replaces no other.
@@ -51,14 +63,19 @@ impl OverheardChunks {
             && data.len() <= chunk.range.len()
             && self.chunks.len() < MAX_CHUNK_COUNT
         {
-            self.chunks.insert(key, Chunk { bytes: bytes.to_vec(), is_direct });
+            let exposure = match is_direct {
+                _ if self.has_parity => Exposure::Coded,
+                true => Exposure::Direct,
+                false => Exposure::Forwarded,
+            };
+            self.chunks.insert(key, Chunk { bytes: bytes.to_vec(), exposure });
         }
     }
 
-    /// Iterates over the chunks of `depot` within its first `row_bytes`: the offset, the bytes, and whether it is direct.
-    fn iter_chunks(&self, depot: NodeIndex, row_bytes: usize) -> impl Iterator<Item = (usize, &[u8], bool)> {
+    /// Iterates over the chunks of `depot` within its first `row_bytes`: the offset, the bytes, and the exposure.
+    fn iter_chunks(&self, depot: NodeIndex, row_bytes: usize) -> impl Iterator<Item = (usize, &[u8], Exposure)> {
         self.chunks.range((depot, 0)..(depot, row_bytes)).map(move |(&(_, offset), chunk)| {
-            (offset, &chunk.bytes[..chunk.bytes.len().min(row_bytes - offset)], chunk.is_direct)
+            (offset, &chunk.bytes[..chunk.bytes.len().min(row_bytes - offset)], chunk.exposure)
         })
     }
 
@@ -80,12 +97,12 @@ impl OverheardChunks {
     }
 
     /// Returns the bytes of the proposal with `id` that `manifest` and the chunks determine. A chunk counts if
-    /// `is_heard` holds for whether it is direct. Returns `None` if no object is as large as `manifest` states.
+    /// `is_heard` holds for its exposure. Returns `None` if no object is as large as `manifest` states.
     pub fn find_known_bytes(
         &self,
         manifest: &Manifest,
         id: ObjectId,
-        mut is_heard: impl FnMut(bool) -> bool,
+        mut is_heard: impl FnMut(Exposure) -> bool,
     ) -> Option<KnownBytes> {
         let max_bytes = MAX_SOURCE_COUNT * usize::from(manifest.symbol_bytes);
         let mut sources = vec![None; OBJECT_HEADER_BYTES + usize::from(manifest.offset)];
@@ -93,8 +110,8 @@ impl OverheardChunks {
             sources.extend(encode(&length).into_iter().map(Some));
             let start = sources.len();
             sources.resize(Some(start + usize::from(length)).filter(|&end| end <= max_bytes)?, None);
-            for (offset, bytes, is_direct) in self.iter_chunks(depot, length.into()) {
-                if !manifest.unheard_depots.contains(depot) && is_heard(is_direct) {
+            for (offset, bytes, exposure) in self.iter_chunks(depot, length.into()) {
+                if !manifest.unheard_depots.contains(depot) && is_heard(exposure) {
                     sources[start + offset..].iter_mut().zip(bytes).for_each(|(source, &byte)| *source = Some(byte));
                 }
             }
@@ -125,7 +142,7 @@ mod tests {
         let sizes = rows.batches[..59].iter().map(|rows| SizeClass::round_up(rows.len())).collect();
         let grants = Grants { depots: NodeSet::full(59), sizes, signers: NodeSet::from_iter([3]), ..Grants::default() };
         let [mut leader, mut node] = [(); 2].map(|()| OverheardChunks::default());
-        [&mut leader, &mut node].into_iter().for_each(|overheard| overheard.record_grants(59, &grants));
+        [&mut leader, &mut node].into_iter().for_each(|overheard| overheard.record_grants(59, &grants, false));
         for (index, chunk) in list_chunks(&grants).unwrap().iter().enumerate() {
             let signature = (chunk.depot == 3).then_some(Signature([7; Signature::BYTES]));
             let rows = rows.batches[usize::from(chunk.depot)].clone();
@@ -174,9 +191,9 @@ mod tests {
             ..Grants::default()
         };
         let mut overheard = OverheardChunks::default();
-        overheard.record_grants(9, &create_grants(2));
+        overheard.record_grants(9, &create_grants(2), false);
         list_chunks(&create_grants(2)).unwrap().iter().for_each(|chunk| overheard.add_chunk(chunk, &[1; 7], true));
-        overheard.record_grants(9, &create_grants(1));
+        overheard.record_grants(9, &create_grants(1), false);
         assert_eq!([0, 1].map(|depot| overheard.iter_chunks(depot, 5).count()), [0, 1]);
     }
 

@@ -1,24 +1,32 @@
 //! A linear code over one plan's chunks, by which relays complete them for all nodes at once (rule D10).
 //!
-//! The next proposal then names the chunks instead of repeating their rows. Nothing here is trusted: the leader checks
+//! The next proposal then names the chunks of a small block, and a manifest those of a large one. Nothing here is trusted: the leader checks
 //! each chunk's MAC, and a voter the proposal's identifier.
 
-use reed_solomon_erasure::galois_8::mul;
+use std::ops::Range;
+
+use reed_solomon_erasure::galois_8::mul_slice_xor;
 use slotledger_crypto::NodeIndex;
 
 use super::elimination::Elimination;
-use crate::batch::{CONTENTION_CHUNK_BYTES, ChunkSpec, MAC_BYTES};
+use crate::batch::{CONTENTION_CHUNK_BYTES, ChunkSpec, MAC_BYTES, MAX_CHUNK_BYTES};
 use crate::wire::{PARITY_HEADER_BYTES, Parity, Rows};
 
-/// The size of a source or parity symbol.
-const SYMBOL_BYTES: usize = 4;
-/// The most chunks and source symbols of a plan with parity.
-const MAX_CHUNK_COUNT: usize = 96;
-const MAX_SOURCE_COUNT: usize = 480;
+/// The sizes of a source or parity symbol. Each pads a full chunk by at most 5%. A code has the first size with which
+/// it has at most [`MAX_SOURCE_COUNT`] source symbols.
+const SYMBOL_SIZES: [usize; 6] = [4, 8, 11, 15, 22, MAX_CHUNK_BYTES / 2];
+const MAX_SOURCE_COUNT: usize = 1200;
+/// The most chunks of a plan with parity.
+const MAX_CHUNK_COUNT: usize = 480;
+/// The most chunks, and source symbols of granted chunks, of a small block.
+const MAX_SMALL_CHUNK_COUNT: usize = 96;
+const MAX_SMALL_SOURCE_COUNT: usize = 300;
 /// The most parity frames that a node keeps, symbols of each, and unknown symbols. They bound the work of a decoding.
-const MAX_PARITY_COUNT: usize = 16;
-const MAX_PARITY_SYMBOL_COUNT: usize = 48;
-const MAX_UNKNOWN_COUNT: usize = 160;
+const MAX_PARITY_COUNT: usize = 160;
+const MAX_PARITY_SYMBOL_COUNT: usize = 64;
+const MAX_UNKNOWN_COUNT: usize = 600;
+/// A decoding takes the latest frames, until it has this many more equations than unknowns.
+const SPARE_EQUATION_COUNT: usize = 96;
 /// The seed of the parity in a proposal. The seed of a frame is its repair index, which is never 0.
 const PROPOSAL_SEED: u16 = 0;
 
@@ -30,16 +38,12 @@ struct Source {
     /// The sender. In a contention window, the chunk's first byte names it.
     depot: Option<NodeIndex>,
     byte_count: usize,
-    /// The index of its first symbol among those of all sources.
-    first_symbol: usize,
+    /// The indexes of its symbols among those of all sources.
+    symbols: Range<usize>,
     vector: Option<Vector>,
 }
 
 impl Source {
-    fn count_symbols(&self) -> usize {
-        self.byte_count.div_ceil(SYMBOL_BYTES)
-    }
-
     /// Returns the depot and the rows of `vector`, if that is a whole unsigned batch whose rows end with no zero.
     fn parse_batch<'a>(&self, vector: &'a [u8]) -> Option<(NodeIndex, &'a [u8])> {
         let (depot, sealed) = match self.depot {
@@ -56,8 +60,8 @@ fn strip_zeros(bytes: &[u8]) -> &[u8] {
 
 /// Adds the products of `coefficients` and the symbols of `vector` to `sum`.
 fn add_products(coefficients: &[u8], vector: &[u8], sum: &mut [u8]) {
-    for (&coefficient, symbol) in coefficients.iter().zip(vector.chunks(SYMBOL_BYTES)) {
-        sum.iter_mut().zip(symbol).for_each(|(sum, &byte)| *sum ^= mul(coefficient, byte));
+    for (&coefficient, symbol) in coefficients.iter().zip(vector.chunks(sum.len())) {
+        mul_slice_xor(coefficient, symbol, sum);
     }
 }
 
@@ -68,6 +72,8 @@ pub struct ChunkCode {
     tag: u8,
     sources: Vec<Source>,
     source_symbol_count: usize,
+    symbol_bytes: usize,
+    is_small: bool,
     parities: Vec<(u16, Parity)>,
 }
 
@@ -76,29 +82,60 @@ impl ChunkCode {
     pub fn new(tag: u8, chunks: &[ChunkSpec], contention_count: usize) -> Option<Self> {
         let granted = chunks.iter().map(|chunk| (Some(chunk.depot), chunk.range.len()));
         let contended = std::iter::repeat_n((None, CONTENTION_CHUNK_BYTES), contention_count);
+        let sizes = Vec::from_iter(granted.chain(contended).take(MAX_CHUNK_COUNT + 1));
+        let count_symbols = |sizes: &[(_, usize)], symbol_bytes| -> usize {
+            sizes.iter().map(|(_, byte_count)| byte_count.div_ceil(symbol_bytes)).sum()
+        };
+        let is_bounded = |&symbol_bytes: &usize| {
+            sizes.len() <= MAX_CHUNK_COUNT && (1..=MAX_SOURCE_COUNT).contains(&count_symbols(&sizes, symbol_bytes))
+        };
+        let symbol_bytes = SYMBOL_SIZES.into_iter().find(is_bounded)?;
+        let is_small = sizes.len() <= MAX_SMALL_CHUNK_COUNT
+            && count_symbols(&sizes[..chunks.len()], SYMBOL_SIZES[0]) <= MAX_SMALL_SOURCE_COUNT;
         let mut source_symbol_count = 0;
-        let sources = Vec::from_iter(granted.chain(contended).take(MAX_CHUNK_COUNT + 1).map(|(depot, byte_count)| {
-            let source = Source { depot, byte_count, first_symbol: source_symbol_count, vector: None };
-            source_symbol_count += source.count_symbols();
-            source
+        let sources = Vec::from_iter(sizes.into_iter().map(|(depot, byte_count)| {
+            let symbols = source_symbol_count..source_symbol_count + byte_count.div_ceil(symbol_bytes);
+            source_symbol_count = symbols.end;
+            Source { depot, byte_count, symbols, vector: None }
         }));
-        let is_bounded = sources.len() <= MAX_CHUNK_COUNT && (1..=MAX_SOURCE_COUNT).contains(&source_symbol_count);
-        is_bounded.then_some(Self { tag, sources, source_symbol_count, parities: Vec::new() })
+        Some(Self { tag, sources, source_symbol_count, symbol_bytes, is_small, parities: Vec::new() })
+    }
+
+    /// Returns whether the proposal may name the chunks. Otherwise every node decodes them before the proposal.
+    pub fn is_small(&self) -> bool {
+        self.is_small
+    }
+
+    /// Returns the bits per chunk in a parity frame. The chunks of a large block seldom end with unused symbols.
+    fn get_code_bits(&self) -> usize {
+        if self.is_small { 2 } else { 1 }
     }
 
     /// Returns the size of a parity frame with `symbol_count` symbols.
     pub fn count_frame_bytes(&self, symbol_count: usize) -> usize {
-        PARITY_HEADER_BYTES + self.sources.len().div_ceil(4) + symbol_count * SYMBOL_BYTES
+        PARITY_HEADER_BYTES + (self.sources.len() * self.get_code_bits()).div_ceil(8) + symbol_count * self.symbol_bytes
     }
 
     /// Reverses [`Self::count_frame_bytes`].
     pub fn count_fitting_symbols(&self, body_bytes: usize) -> Option<usize> {
-        Some(body_bytes.checked_sub(self.count_frame_bytes(0))? / SYMBOL_BYTES)
+        Some((body_bytes.checked_sub(self.count_frame_bytes(0))? / self.symbol_bytes).min(MAX_PARITY_SYMBOL_COUNT))
+    }
+
+    /// Returns the number of source symbols of each chunk.
+    pub fn list_symbol_counts(&self) -> impl Iterator<Item = usize> {
+        self.sources.iter().map(|source| source.symbols.len())
+    }
+
+    /// Returns whether the parity covers unknown symbols, and has one more than those, which exposes a wrong frame.
+    pub fn may_be_solvable(&self) -> bool {
+        let unknown_count: usize = self.count_unknown_symbols(&Vec::from_iter(&self.parities)).iter().sum();
+        let byte_count: usize = self.parities.iter().map(|(_, parity)| parity.symbols.len()).sum();
+        (1..byte_count / self.symbol_bytes).contains(&unknown_count)
     }
 
     /// Returns the number of source symbols of the granted chunks.
     pub fn count_granted_symbols(&self) -> usize {
-        self.sources.iter().filter(|source| source.depot.is_some()).map(Source::count_symbols).sum()
+        self.sources.iter().filter(|source| source.depot.is_some()).map(|source| source.symbols.len()).sum()
     }
 
     /// Returns the number of parity frames that were heard.
@@ -117,7 +154,7 @@ impl ChunkCode {
         if let Some(source) = self.sources.get_mut(usize::from(index)).filter(|source| data.len() <= source.byte_count)
         {
             let mut vector = data.to_vec();
-            vector.resize(source.count_symbols() * SYMBOL_BYTES, 0);
+            vector.resize(source.symbols.len() * self.symbol_bytes, 0);
             source.vector = Some(vector);
         }
     }
@@ -131,23 +168,26 @@ impl ChunkCode {
 
     /// Returns parity over the chunks that this node has, for a frame of `body_bytes`.
     pub fn create_parity(&self, seed: u16, body_bytes: usize) -> Option<Parity> {
-        let symbol_count = self.count_fitting_symbols(body_bytes)?;
-        let vectors = Vec::from_iter(self.sources.iter().map(|source| source.vector.as_ref()));
-        vectors.iter().any(Option::is_some).then(|| self.encode_vectors(&vectors, seed, symbol_count))
+        // The frame has no codes after the last chunk that was heard.
+        let chunk_count = self.sources.iter().rposition(|source| source.vector.is_some())? + 1;
+        let vectors = Vec::from_iter(self.sources[..chunk_count].iter().map(|source| source.vector.as_ref()));
+        let header_bytes = PARITY_HEADER_BYTES + (chunk_count * self.get_code_bits()).div_ceil(8);
+        let symbol_count = body_bytes.checked_sub(header_bytes)? / self.symbol_bytes;
+        (symbol_count > 0).then(|| self.encode_vectors(&vectors, seed, symbol_count))
     }
 
-    /// Returns the chunks that the parity adds, each with its index and without its last zeros.
-    pub fn recover_chunks(&self) -> Vec<(u16, Vec<u8>)> {
-        let vectors = self.solve_vectors(&Vec::from_iter(&self.parities));
+    /// Returns the chunks that the parity adds, each with its index and without its last zeros, or `None` if it is wrong.
+    pub fn recover_chunks(&self) -> Option<Vec<(u16, Vec<u8>)>> {
+        let vectors = self.solve_vectors(&Vec::from_iter(&self.parities))?;
         let new_vectors = (0..).zip(&self.sources).zip(vectors).filter(|((_, source), _)| source.vector.is_none());
-        new_vectors.filter_map(|((index, _), vector)| Some((index, strip_zeros(&vector?).to_vec()))).collect()
+        Some(new_vectors.filter_map(|((index, _), vector)| Some((index, strip_zeros(&vector?).to_vec()))).collect())
     }
 
     /// Returns the mean and the variance of the number of symbols that a node lacks, if it loses a share `loss` of the chunks.
     pub fn estimate_unknown_symbols(&self, loss: f32) -> (f32, f32) {
         let count_symbols = |source: &Source| match &source.vector {
             Some(vector) => {
-                strip_zeros(vector).len().div_ceil(SYMBOL_BYTES).max(source.count_symbols().saturating_sub(2))
+                strip_zeros(vector).len().div_ceil(self.symbol_bytes).max(source.symbols.len().saturating_sub(2))
             }
             None => 0,
         };
@@ -172,7 +212,7 @@ impl ChunkCode {
     /// Reverses [`Self::remove_batches`]. Returns `None` while a chunk is unknown.
     pub fn restore_batches(&self, rows: &Rows, parity: &Parity) -> Option<Rows> {
         let own_parity = (PROPOSAL_SEED, parity.clone());
-        let vectors = self.solve_vectors(&Vec::from_iter(std::iter::once(&own_parity).chain(&self.parities)));
+        let vectors = self.solve_vectors(&Vec::from_iter(self.parities.iter().chain([&own_parity])))?;
         let mut batches: Vec<_> = rows.depots.iter().zip(rows.batches.iter().map(Vec::as_slice)).collect();
         for (index, (source, vector)) in self.sources.iter().zip(&vectors).enumerate() {
             if self.count_covered_symbols(parity, index) > 0 {
@@ -187,9 +227,11 @@ impl ChunkCode {
     /// Returns how many symbols of the chunk with `index` are in `parity`. Code 0 leaves the chunk out, and codes 1 to 3
     /// leave out its last 0 to 2 symbols, which are zero.
     fn count_covered_symbols(&self, parity: &Parity, index: usize) -> usize {
-        match parity.codes.get(index / 4).map_or(0, |byte| usize::from(byte >> (index % 4 * 2) & 3)) {
+        let (code_bits, first_bit) = (self.get_code_bits(), index * self.get_code_bits());
+        match parity.codes.get(first_bit / 8).map_or(0, |&byte| usize::from(byte >> (first_bit % 8)) % (1 << code_bits))
+        {
             0 => 0,
-            code => self.sources[index].count_symbols().saturating_sub(code - 1),
+            code => self.sources[index].symbols.len().saturating_sub(code - 1),
         }
     }
 
@@ -201,51 +243,63 @@ impl ChunkCode {
     }
 
     fn encode_vectors(&self, vectors: &[Option<&Vector>], seed: u16, symbol_count: usize) -> Parity {
+        let (code_bits, symbol_bytes) = (self.get_code_bits(), self.symbol_bytes);
         let get_code = |vector: &Option<&Vector>| {
-            let count_zero_symbols = |vector: &Vector| (vector.len() - strip_zeros(vector).len().max(1)) / SYMBOL_BYTES;
-            vector.map_or(0, |vector| 1 + count_zero_symbols(vector).min(2) as u8)
+            let count_zero_symbols = |vector: &Vector| (vector.len() - strip_zeros(vector).len().max(1)) / symbol_bytes;
+            vector.map_or(0, |vector| (1 + count_zero_symbols(vector)).min((1 << code_bits) - 1) as u8)
         };
-        let pack_codes = |group: &[_]| (0..).zip(group).map(|(index, vector)| get_code(vector) << (2 * index)).sum();
+        let pack_codes =
+            |group: &[_]| (0..).zip(group).map(|(index, vector)| get_code(vector) << (code_bits * index)).sum();
         let coefficients = self.derive_coefficients(seed, symbol_count);
         let symbols = coefficients.chunks(self.source_symbol_count).flat_map(|row| {
-            let mut sum = [0; SYMBOL_BYTES];
+            let mut sum = vec![0; symbol_bytes];
             for (source, vector) in self.sources.iter().zip(vectors) {
-                vector.iter().for_each(|vector| add_products(&row[source.first_symbol..], vector, &mut sum));
+                vector.iter().for_each(|vector| add_products(&row[source.symbols.clone()], vector, &mut sum));
             }
             sum
         });
-        Parity { tag: self.tag, codes: vectors.chunks(4).map(pack_codes).collect(), symbols: symbols.collect() }
+        let codes = vectors.chunks(8 / code_bits).map(pack_codes).collect();
+        Parity { tag: self.tag, codes, symbols: symbols.collect() }
     }
 
-    /// Returns the chunks that were heard, or that `parities` determine.
-    fn solve_vectors(&self, parities: &[&(u16, Parity)]) -> Vec<Option<Vector>> {
+    /// Returns for each chunk how many of its symbols are unknown and in some of `parities`.
+    fn count_unknown_symbols(&self, parities: &[&(u16, Parity)]) -> Vec<usize> {
         let count_unknowns = |(index, source): (usize, &Source)| match source.vector {
             Some(_) => 0,
             None => parities.iter().map(|(_, parity)| self.count_covered_symbols(parity, index)).max().unwrap_or(0),
         };
-        let unknown_counts = Vec::from_iter(self.sources.iter().enumerate().map(count_unknowns));
+        self.sources.iter().enumerate().map(count_unknowns).collect()
+    }
+
+    /// Returns the chunks that were heard, or that `parities` determine. Returns `None` if the parity of a large block
+    /// contradicts itself or the chunks. A wrong chunk would make a node need the whole proposal.
+    fn solve_vectors(&self, parities: &[&(u16, Parity)]) -> Option<Vec<Option<Vector>>> {
+        let unknown_counts = self.count_unknown_symbols(parities);
         let width = unknown_counts.iter().sum::<usize>();
-        let mut elimination = Elimination::new(width);
-        for (seed, parity) in parities {
-            if elimination.is_complete() || width > MAX_UNKNOWN_COUNT {
-                break;
+        let mut rows = Vec::new();
+        for (seed, parity) in parities.iter().rev() {
+            let covered_counts =
+                Vec::from_iter((0..self.sources.len()).map(|index| self.count_covered_symbols(parity, index)));
+            let is_useful = covered_counts.iter().zip(&unknown_counts).any(|(covered, unknown)| covered * unknown > 0);
+            if !is_useful || rows.len() >= width + SPARE_EQUATION_COUNT || width > MAX_UNKNOWN_COUNT {
+                continue;
             }
-            let coefficients = self.derive_coefficients(*seed, parity.symbols.len() / SYMBOL_BYTES);
-            let rows = coefficients.chunks(self.source_symbol_count);
-            for (symbol, coefficients) in parity.symbols.chunks(SYMBOL_BYTES).zip(rows) {
+            let coefficients = self.derive_coefficients(*seed, parity.symbols.len() / self.symbol_bytes);
+            let symbols = parity.symbols.chunks(self.symbol_bytes);
+            for (symbol, coefficients) in symbols.zip(coefficients.chunks(self.source_symbol_count)) {
                 let (mut row, mut column) = ([&vec![0; width], symbol].concat(), 0);
                 for (index, source) in self.sources.iter().enumerate() {
-                    let coefficients =
-                        &coefficients[source.first_symbol..][..self.count_covered_symbols(parity, index)];
+                    let coefficients = &coefficients[source.symbols.start..][..covered_counts[index]];
                     match &source.vector {
                         Some(vector) => add_products(coefficients, vector, &mut row[width..]),
                         None => row[column..][..coefficients.len()].copy_from_slice(coefficients),
                     }
                     column += unknown_counts[index];
                 }
-                elimination.add_row(row);
+                rows.push(row);
             }
         }
+        let (elimination, is_consistent) = Elimination::from_rows(rows, width);
         let mut columns = 0..0;
         let find_vector = |(source, &unknown_count): (&Source, &usize)| {
             columns = columns.end..columns.end + unknown_count;
@@ -254,10 +308,10 @@ impl ChunkCode {
             }
             let symbols: Option<Vec<_>> = columns.clone().map(|column| elimination.find_solution(column)).collect();
             let mut vector = symbols?.concat();
-            vector.resize(source.count_symbols() * SYMBOL_BYTES, 0);
+            vector.resize(source.symbols.len() * self.symbol_bytes, 0);
             Some(vector)
         };
-        self.sources.iter().zip(&unknown_counts).map(find_vector).collect()
+        (is_consistent || self.is_small).then(|| self.sources.iter().zip(&unknown_counts).map(find_vector).collect())
     }
 }
 
@@ -286,7 +340,7 @@ mod tests {
         let mut leader = create_code(|index| (4..10).contains(&index));
         leader.add_parity(600, create_code(|index| index % 2 == 0).create_parity(600, 40).unwrap());
         leader.add_parity(601, create_code(|index| index != 0).create_parity(601, 40).unwrap());
-        assert_eq!(leader.recover_chunks(), [0, 1, 2, 3, 10].map(|index| (index, create_chunk(index))));
+        assert_eq!(leader.recover_chunks().unwrap(), [0, 1, 2, 3, 10].map(|index| (index, create_chunk(index))));
     }
 
     #[test]
@@ -303,6 +357,33 @@ mod tests {
         assert_eq!(voter.restore_batches(&rows, &parity), Some(expected));
     }
 
+    #[test]
+    fn node_completes_a_large_block_from_the_parity_of_relays_that_each_lack_a_third() {
+        let create_chunk = |index: u16| Vec::from_iter((0..1 + index % 86).map(|offset| (index + offset) as u8 | 1));
+        let create_spec =
+            |index| ChunkSpec { depot: index, range: 0..create_chunk(index).len(), is_confirmation: false };
+        let create_code = |seed: u16| {
+            let mut code = ChunkCode::new(7, &Vec::from_iter((0..250).map(create_spec)), 0).unwrap();
+            let is_heard = |index: &u16| blake3::hash(&(seed * 250 + index).to_le_bytes()).as_bytes()[0] > 85;
+            (0..250).filter(is_heard).for_each(|index| code.add_chunk(index, &create_chunk(index)));
+            code
+        };
+        let (mut node, relays) = (create_code(0), Vec::from_iter((1..9).map(create_code)));
+        let missing_indexes = (0..250).filter(|&index| node.sources[usize::from(index)].vector.is_none());
+        let expected = Vec::from_iter(missing_indexes.map(|index| (index, create_chunk(index))));
+        assert!(!node.is_small());
+        for (seed, relay) in (600..622).zip(relays.iter().cycle()) {
+            assert!(seed > 612 || !node.may_be_solvable(), "seed {seed}");
+            let parity = relay.create_parity(seed, 250).unwrap();
+            assert!(crate::wire::Frame::Parity(parity.clone()).to_bytes().len() <= 250);
+            node.add_parity(seed, parity);
+        }
+        assert!(node.may_be_solvable());
+        assert_eq!(node.recover_chunks(), Some(expected));
+        node.parities[20].1.symbols[0] ^= 1;
+        assert_eq!(node.recover_chunks(), None);
+    }
+
     proptest! {
         #[test]
         fn arbitrary_parity_causes_no_panic(frames in vec((vec(any::<u8>(), 0..6), vec(any::<u8>(), 0..250)), 1..20)) {
@@ -311,7 +392,7 @@ mod tests {
                 let parity = Parity { tag: 7, codes, symbols };
                 code.restore_batches(&Rows::default(), &parity);
                 code.add_parity(seed, parity);
-                prop_assert!(code.recover_chunks().iter().all(|(_, data)| data.len() <= 16));
+                prop_assert!(code.recover_chunks().unwrap().iter().all(|(_, data)| data.len() <= 16));
             }
         }
     }

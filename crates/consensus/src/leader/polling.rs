@@ -106,7 +106,8 @@ impl Leader {
                 let follows_plans = |node| self.reach.is_clean(context) && context.is_near(node);
                 let has_laggard = !context.filter_by_progress(Progress::is_lagging).iter().all(follows_plans);
                 let published_votes = self.published_votes.filter(|_| !has_laggard).map(Votes);
-                let code = context.chunk_code.filter(|_| !has_laggard && self.allows_parity(context));
+                let code =
+                    context.chunk_code.filter(|code| code.is_small() && !has_laggard && self.allows_parity(context));
                 let parity = code
                     .zip(proposal.motion.get_rows_mut())
                     .map(|(code, rows)| code.remove_batches(rows, count_proposal_parity(context, code)));
@@ -115,7 +116,7 @@ impl Leader {
             } else {
                 if let Some((manifest, transfer)) = manifest {
                     planner.add_manifest(manifest);
-                    poll.transfer = transfer;
+                    (poll.transfer, poll.is_coded) = (transfer, context.chunk_code.is_some());
                 }
                 planner.add_proposal(poll.transfer, poll.source_count);
             }
@@ -147,7 +148,7 @@ impl Leader {
     fn add_first_pass(&mut self, context: &Context, poll: &mut Poll, depot_count: usize, planner: &mut Planner) {
         let timing = context.timing;
         let uses_owner_windows = !context.are_owners_busy
-            && self.round_slots < timing.get_entry_timeout_slots()
+            && (self.round_slots < timing.get_entry_timeout_slots() || self.has_coded_large_block(context))
             && (context.leadership.is_certified() || context.is_handover());
         let symbol_count = usize::from(poll.transfer.leader_count + poll.transfer.relay_count);
         let proposal_us =

@@ -230,7 +230,7 @@ impl Leader {
         let has_contention = grants.as_ref().is_some_and(|grants| self.allows_contention(context, grants));
         let grants = Grants { confirmations, copy_count: 1, ..grants.unwrap_or_default() };
         let allows_parity = has_grants && self.collector.pass_count() == 1 && self.allows_parity(context);
-        if !(allows_parity && planner.add_coded_batches(&grants, has_contention)) {
+        if !(allows_parity && planner.add_coded_batches(&grants, has_contention, self.relies_on_chunks(context))) {
             planner.add_batches(grants, self.pass_count > 0, has_contention);
         }
         if has_grants && polled.is_none() && self.are_open_windows_used(context) {

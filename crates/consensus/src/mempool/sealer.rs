@@ -122,9 +122,8 @@ impl Sealer {
     ) -> Option<impl FnOnce() -> Sealed + use<>> {
         let (index, committed, view) = (context.signer.index, context.chain.ledger(), context.chain.view());
         let grants = plan.find_grants()?;
-        let granted_size = grants.depots.iter().zip(&grants.sizes).find(|(depot, _)| *depot == index);
         let contended_size = is_contending.then(|| SizeClass::round_up(CONTENTION_ROW_BYTES));
-        let size = granted_size.map(|(_, &size)| size).or(contended_size)?;
+        let size = grants.find_size(index).or(contended_size)?;
         let parent =
             view.find_ledger(&grants.parent).and_then(|parent| Some((parent, view.get_model(parent.height() + 1)?)));
         let (is_signed, follows_parent) = (grants.signers.contains(index), parent.is_some());

@@ -29,11 +29,14 @@ pub(super) struct CodedRound {
     /// The number of parity frames in the last decoding.
     decoded_count: Option<usize>,
     is_decoding: bool,
+    /// Whether the parity of a large block was wrong or too little, so that the nodes lack chunks.
+    pub has_failed: bool,
 }
 
 /// The result of a decoding for the plan with this start.
 pub enum Decoded {
-    Chunks(GridTime, Vec<(u16, Vec<u8>)>),
+    /// The recovered chunks, unless the parity is wrong.
+    Chunks(GridTime, Option<Vec<(u16, Vec<u8>)>>),
     Proposal(GridTime, Option<Encoder>),
 }
 
@@ -71,6 +74,7 @@ impl Node {
                 proposal: None,
                 decoded_count: None,
                 is_decoding: false,
+                has_failed: false,
             });
         } else if previous.is_none_or(|previous| previous.has_proposal() || previous.leader != plan.leader) {
             self.grid.coded_round = None;
@@ -108,15 +112,26 @@ impl Node {
         self.grid.coded_round.as_ref()?.code.create_parity(get_repair_index(start), body_bytes).map(Frame::Parity)
     }
 
-    /// Returns parity for the owner window at `start`, from the end of the chunks until their proposal has been sent.
+    /// Returns parity for the owner window at `start`, until the chunks' proposal has been sent. For a small block it
+    /// follows the last chunk.
     pub(super) fn build_owner_parity(&self, start: GridTime) -> Option<Frame> {
         let (round, plan) = self.grid.coded_round.as_ref().zip(self.grid.plan.as_ref())?;
         let end = match plan.schedule().plan.has_proposal() {
             true => plan.schedule().start + OWNER_PARITY_US,
             false => plan.schedule().end + OWNER_PARITY_US,
         };
-        let is_due = plan.is_obeyed() && round.chunks_end < start && start < end;
+        let is_due = plan.is_obeyed() && (round.chunks_end < start || !round.code.is_small()) && start < end;
         is_due.then(|| self.build_parity(start, self.timing.get_owner_body_bytes()))?
+    }
+
+    /// Records a failure if this leader's plan ends and its parity has not completed a large block, as under silent relays.
+    pub(super) fn review_large_parity(&mut self) {
+        let round = self.find_collecting_round();
+        if let Some(round) = round.filter(|round| !round.code.is_small() && round.code.lacks_covered_chunk()) {
+            round.has_failed = true;
+            let start = round.plan_start;
+            self.grid.peers.record_parity_failure(start);
+        }
     }
 
     /// Returns whether a decoding is running.
@@ -149,7 +164,11 @@ impl Node {
 
     /// Starts to decode, if this node needs the chunks and has received parity since the last attempt.
     fn request_decoding(&mut self) {
-        let is_collecting = self.grid.own_term.is_some() && self.find_collecting_round().is_some();
+        let (time, is_leader) = (self.get_grid_time(), self.grid.own_term.is_some());
+        let is_collecting = self.find_collecting_round().is_some_and(|round| match round.code.is_small() {
+            true => is_leader,
+            false => time > round.chunks_end && !round.has_failed && round.code.may_be_solvable(),
+        });
         let certificates = self.list_known_certificates();
         let Some(round) = self.grid.coded_round.as_mut().filter(|round| !round.is_decoding) else { return };
         let parity_count = Some(round.code.count_parities());
@@ -175,7 +194,11 @@ impl Node {
                 round.proposal.take_if(|_| object.is_some());
                 self.add_expanded_proposal(object);
             }
-            Decoded::Chunks(_, chunks) if self.find_collecting_round().is_some() => {
+            Decoded::Chunks(_, None) => {
+                round.has_failed = true;
+                self.grid.peers.record_parity_failure(start);
+            }
+            Decoded::Chunks(_, Some(chunks)) if self.find_collecting_round().is_some() => {
                 self.collect_recovered_chunks(chunks)
             }
             Decoded::Chunks(..) => {}
@@ -183,13 +206,14 @@ impl Node {
         self.request_decoding();
     }
 
-    /// Passes `chunks` to this node's collector, and records a failure of the parity if their MACs are wrong.
+    /// Passes `chunks` to this node's collector and to its overheard chunks, and records a failure of the parity if their MACs are wrong.
     fn collect_recovered_chunks(&mut self, chunks: Vec<(u16, Vec<u8>)>) {
         for (index, data) in &chunks {
             self.record_coded_chunk(*index, data);
             let window_bytes =
                 self.schedule().and_then(|schedule| Some(schedule.chunks.get(usize::from(*index))?.range.len()));
-            for byte_count in (data.len()..=data.len() + MAX_ZERO_COUNT).chain(window_bytes) {
+            // The overheard chunks keep the first copy, and ignore its bytes after the batch.
+            for byte_count in window_bytes.into_iter().chain(data.len()..=data.len() + MAX_ZERO_COUNT) {
                 let mut data = data.clone();
                 data.resize(byte_count, 0);
                 self.collect_chunk(*index, &data, false);
@@ -200,6 +224,7 @@ impl Node {
         let invalid_indexes = indexes.filter(|&index| term.leader().is_missing(schedule, index));
         let depots: NodeSet = invalid_indexes.filter_map(|index| Some(schedule.chunks.get(index)?.depot)).collect();
         if depots.len() > MAX_INVALID_DEPOT_COUNT {
+            tracing::debug!(?depots, "recovered invalid chunks from parity");
             self.grid.peers.record_parity_failure(schedule.start);
         }
     }

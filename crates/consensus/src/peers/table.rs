@@ -18,7 +18,7 @@ use super::reputation::Reputation;
 use super::rounds::Rounds;
 use super::starvation::Starvation;
 use crate::schedule::{Duty, Schedule, Window};
-use crate::timing::Slot;
+use crate::timing::{SLOT_US, Slot};
 use crate::wire::{Grants, Heartbeat, Objection, Position, Progress, Reception, Report, Rows, SizeClass};
 
 /// If more depots fail to authenticate their batches, the leader is more likely at fault than they are.
@@ -27,6 +27,12 @@ const MAX_REPUDIATOR_COUNT: usize = 6;
 const MAX_RELAY_LOSS: f32 = 0.15;
 /// A fade that harms a plan lasts far longer than this interval between two symbols of one sender.
 const MAX_SYMBOL_INTERVAL_US: i64 = 150_000;
+/// Most proposals have reached the nodes this long after the start of their plan.
+const MAX_TRANSFER_US: i64 = 1_000_000;
+/// A depot that asks for more bytes per round almost always has a request.
+const MIN_STEADY_BYTES: f32 = 12.0;
+/// More nodes do not all fail to decode one block's parity by bad luck.
+const MAX_UNLUCKY_NODE_COUNT: usize = 2;
 
 /// What is known of one node.
 #[derive(Clone, Copy, Debug)]
@@ -148,7 +154,15 @@ impl Peers {
     /// block has left of its previous request, or its usual demand.
     pub fn estimate_request_bytes(&self, node: NodeIndex) -> usize {
         let Peer { demand, progress, .. } = &self[node];
-        match self.get_current_report(node) {
+        // A leader handles its proposal just before the plan starts.
+        let is_in_last_block = demand.batch_time() + SLOT_US > self.rounds.get_start(0);
+        // A heartbeat states no request while the proposal is on its way.
+        let is_stated = |report: &Report| {
+            progress.is_report_direct()
+                || report.request > SizeClass::default()
+                || progress.report_time() > self.rounds.get_start(0) + MAX_TRANSFER_US
+        };
+        match self.get_current_report(node).filter(is_stated) {
             // It does not know that its next entries are in a block already.
             _ if progress.is_lagging()
                 && progress.position() < Some(Position::Chain(demand.batch_height()))
@@ -158,9 +172,13 @@ impl Peers {
                 0
             }
             Some(report) => report.request.to_bytes(),
-            None if progress.report_time() < self.rounds.get_start(2) => 0,
+            None if progress.report_time() < self.rounds.get_start(2) && !is_in_last_block => 0,
             None if progress.report_time() > demand.batch_time() && progress.has_request() => {
                 progress.report().request.to_bytes() + demand.mean_bytes() as usize / 2
+            }
+            None if demand.mean_bytes() > MIN_STEADY_BYTES => {
+                let last_bytes = if is_in_last_block { demand.batch_bytes() } else { 0 };
+                last_bytes.max(demand.mean_bytes() as usize) + 4
             }
             None if demand.request_rate() > 0.4 => (demand.mean_bytes() / demand.request_rate()) as usize + 4,
             None => 0,
@@ -448,11 +466,17 @@ impl Peers {
 
     /// Records the reports on a proposal of which the leader has sent only `symbol_count` symbols, until `end` (rule D11).
     pub fn record_manifest_result(&mut self, symbol_count: usize, end: GridTime) {
+        let has_parity = !self.channel.has_parity_failed(end);
         let lacks_chunks = |node: &NodeIndex| {
             let progress = self.get_current_report(*node).map(|report| report.progress);
             matches!(progress, Some(Progress::Incomplete(count)) if 3 * usize::from(count) > symbol_count)
         };
-        self.channel.record_manifest_failures((0..self.peers.len() as NodeIndex).filter(lacks_chunks).count(), end);
+        let failure_count = (0..self.peers.len() as NodeIndex).filter(lacks_chunks).count();
+        // Wrong parity is the likelier cause, and manifests work without parity.
+        match has_parity && failure_count > MAX_UNLUCKY_NODE_COUNT {
+            true => self.channel.record_parity_failure(end),
+            false => self.channel.record_manifest_failures(failure_count, end),
+        }
     }
 
     /// Records which of the online nodes with a window, `expected`, this node has `heard` in any window, and which of

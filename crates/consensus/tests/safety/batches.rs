@@ -205,6 +205,23 @@ fn a_stated_share_of_nothing_leaves_room_for_twice_the_last_batch() {
 }
 
 #[test]
+fn a_large_block_confirms_the_stated_share() {
+    let mut script = Script::new();
+    let cards = Vec::from_iter(1..=30);
+    script.submit_issues(&cards);
+    script.commit_block(&create_own_block(&script.get_ledger(), &cards));
+    script.ensure_lease();
+    let (parent, depots) = (get_hash_prefix(&script.get_ledger().block_hash()), (0..4).collect());
+    let grants = Grants { parent, depots, sizes: vec![SizeClass::MAX; 4], copy_count: 1, ..Grants::default() };
+    let (fair_share, sections) = (Some(SizeClass::round_up(16)), vec![Section::Batches(grants)]);
+    script.send_plan(Plan { fair_share, sections, ..Plan::default() }, LEADER);
+    let host = &mut script.host;
+    let accepted_count =
+        (31..1000).take_while(|&card| host.node.submit(host.now_us, card, create_issue(card)).is_ok()).count();
+    assert_eq!(accepted_count, 8);
+}
+
+#[test]
 fn a_stated_share_of_nothing_leaves_room_for_the_guaranteed_entries_of_one_deadline_at_once() {
     let mut script = Script::new();
     script.ensure_lease();
