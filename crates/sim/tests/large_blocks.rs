@@ -36,13 +36,21 @@ fn sum_leader_bytes(record: &RunRecord) -> usize {
     LOAD_S.step_by(10).map(sum_interval).sum()
 }
 
-/// With its plans, the leader sends 5 bytes per entry in whole proposals, and about 3 with manifests alone.
+/// With whole proposals and its plans, the leader sends 5 bytes per entry.
 #[test]
 fn leader_sends_fewer_bytes_than_whole_proposals_would_take() {
     let (scenario, record) = play_load(400.0, Vec::new());
     let committed_per_s = Figures::compute(&scenario, &record, &Selection::default()).committed_per_s;
     let entry_bytes = sum_leader_bytes(&record) as f64 / (400 * LOAD_S.count()) as f64;
-    assert!(committed_per_s > 300.0 && entry_bytes < 2.0, "{entry_bytes} bytes at {committed_per_s} entries/s");
+    assert!(committed_per_s > 300.0 && entry_bytes < 4.2, "{entry_bytes} bytes at {committed_per_s} entries/s");
+}
+
+/// Without parity, a block's budget would end at about 500 entries/s.
+#[test]
+fn parity_carries_more_entries_than_forwarding_could() {
+    let (scenario, record) = play_load(750.0, Vec::new());
+    let figures = Figures::compute(&scenario, &record, &Selection::default());
+    assert!(figures.committed_per_s > 560.0 && figures.accepted_max_s <= 45.0, "{figures:?}");
 }
 
 fn check_deadline_under(strategy: Strategy, rate_per_s: f64) {

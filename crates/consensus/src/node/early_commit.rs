@@ -12,9 +12,12 @@ use crate::voting::ballot::{Ballot, Subject};
 
 impl Node {
     /// Returns whether a clerk of this depot waits for `candidate`, and the node stores its certificate only once. A
-    /// checkpoint and a change of the committee each have a copy, which is never replaced.
+    /// checkpoint and a change of the committee each have a copy, which is never replaced. A node with a new link key
+    /// would be cut off if the poll then failed.
     fn may_commit_early(&self, candidate: &Candidate) -> bool {
+        let envelope = candidate.ledger.get_link_key_envelope(self.signer.index);
         self.grid.own_term.is_none()
+            && envelope.is_none_or(|(epoch, _)| epoch < candidate.block.height)
             && self.mempool.is_recovered()
             && self.chain.is_next(candidate)
             && candidate.block.find_batch(self.signer.index).is_some()
