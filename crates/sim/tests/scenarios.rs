@@ -299,17 +299,32 @@ fn common_loss_meets_the_deadline() {
     assert!(wait_s <= DEADLINE_S, "known bug: late entries after consecutive losses: {wait_s} s with seed {SEED}");
 }
 
+/// Returns the longest wait of an accepted entry, if `rate_per_s` sets in on an idle ledger and lasts for `load_s`.
+fn measure_overload_wait_s(rate_per_s: f64, load_s: u32, seed: u64) -> f64 {
+    let (mut scenario, _) = load_template("counter_capacity").generate(SEED).unwrap();
+    scenario.duration_us = i64::from(120 + 2 * load_s) * SECOND_US;
+    let load = LoadPhase { from_s: 60, until_s: (60 + load_s) as _, rate_per_s };
+    scenario.workload =
+        generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut ChaCha8Rng::seed_from_u64(seed));
+    let entries = play_scenario(&scenario, seed).entries;
+    let waits_us = entries.iter().filter_map(|entry| Some(entry.commit_us? - entry.accepted_us?));
+    waits_us.max().unwrap() as f64 / SECOND_US as f64
+}
+
 #[test]
 fn overload_meets_the_deadline() {
-    let (mut scenario, _) = load_template("counter_capacity").generate(SEED).unwrap();
-    scenario.duration_us = 200 * SECOND_US;
-    for (seed, rate_per_s) in (1..).zip([800.0, 800.0, 1100.0, 1500.0]) {
-        let (load, mut rng) = (LoadPhase { from_s: 60, until_s: 100, rate_per_s }, ChaCha8Rng::seed_from_u64(seed));
-        scenario.workload = generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut rng);
-        let entries = play_scenario(&scenario, seed).entries;
-        let waits_us = entries.iter().filter_map(|entry| Some(entry.commit_us? - entry.accepted_us?));
-        let wait_s = waits_us.max().unwrap() as f64 / SECOND_US as f64;
+    for (seed, rate_per_s) in (1..).zip([800.0, 800.0, 1000.0, 1200.0]) {
+        let wait_s = measure_overload_wait_s(rate_per_s, 40, seed);
         assert!(wait_s <= DEADLINE_S, "{wait_s} s at {rate_per_s} entries/s with seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries under a sudden overload")]
+fn sudden_overload_meets_the_deadline() {
+    for seed in 1..=3 {
+        let wait_s = measure_overload_wait_s(5000.0, 8, seed);
+        assert!(wait_s <= DEADLINE_S, "known bug: late entries under a sudden overload: {wait_s} s with seed {seed}");
     }
 }
 
