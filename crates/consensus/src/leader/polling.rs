@@ -197,8 +197,8 @@ impl Leader {
         let is_asked =
             |&node: &u16| online.contains(node) || (Slot::from(node) + context.start.slot()).is_multiple_of(period);
         let reporters = context.get_followers().iter().filter(is_asked).collect();
-        let request_count =
-            if context.leadership.is_certified() { depot_count.max(20) } else { timing.node_count() / 2 };
+        let is_load_known = context.leadership.is_certified() || context.is_handover() && depot_count > 0;
+        let request_count = if is_load_known { depot_count.max(20) } else { timing.node_count() / 2 };
         planner.add_reports(reporters, voters.len().max(1), Some(request_count));
         if poll.is_inline {
             planner.add_certification();

@@ -59,8 +59,8 @@ fn an_aggregator_adds_its_own_vote_only_in_the_first_pass() {
 }
 
 #[test]
-fn an_owner_that_repeats_the_last_certificate_in_its_window_for_an_aggregate_is_no_suspect() {
-    for (tag_mask, is_suspect) in [(1, false), (0, true)] {
+fn votes_on_another_proposal_make_a_suspect_unless_they_name_it_or_a_trial_may_overlap_its_poll() {
+    for (tag_mask, is_trial, is_suspect) in [(1, false, false), (0, true, false), (0, false, true)] {
         let mut script = Script::new();
         let lease = script.ensure_lease();
         let object =
@@ -73,7 +73,8 @@ fn an_owner_that_repeats_the_last_certificate_in_its_window_for_an_aggregate_is_
             Section::Reports { reporters, aggregate_count: 1, spacing_ms: 30, summary_count: 0, summary_bytes: 0 },
             Section::OwnerAggregates,
         ];
-        script.send_plan(Plan { proposal: Some(id), relays: vec![TARGET], sections, ..Plan::default() }, LEADER);
+        let claim = is_trial.then_some(Claim { term: lease.term, start: lease.start, pace: lease.pace });
+        script.send_plan(Plan { claim, proposal: Some(id), relays: vec![TARGET], sections, ..Plan::default() }, LEADER);
         script.host.deliver_in_window(2, &Frame::Aggregate(id[0] ^ tag_mask, script.sign_aggregate(&PEERS, b"last")));
         script.finish_plan();
         assert_eq!(script.host.node.get_status(script.host.now_us).suspects.contains(2), is_suspect);
