@@ -32,6 +32,8 @@ struct Observation {
 pub struct Suspicions {
     records: BTreeMap<NodeIndex, Record>,
     observation: Option<Observation>,
+    /// The latest slot of each coordinator's last term, and the number of depots that were waiting then.
+    backlogs: BTreeMap<NodeIndex, (Slot, usize)>,
 }
 
 impl Suspicions {
@@ -57,6 +59,19 @@ impl Suspicions {
         }
         let was_lagging = self.observation.map_or(is_lagging, |observation| observation.was_lagging);
         self.observation = term.map(|term| Observation { term, was_lagging, is_failing });
+    }
+
+    /// Records that `depot_count` depots wait for `coordinator` in `slot` of its term.
+    pub fn record_backlog(&mut self, coordinator: NodeIndex, depot_count: usize, slot: Slot) {
+        self.backlogs.insert(coordinator, (slot, depot_count));
+    }
+
+    /// Returns how many depots the last term of `coordinator` has left waiting, if it is recent and they are a tenth of
+    /// all. Liars can raise that number, so it only orders the coordinators that this node suspects equally.
+    pub fn count_backlog(&self, coordinator: NodeIndex, slot: Slot, timing: &Timing) -> usize {
+        let (end_slot, depot_count) = self.backlogs.get(&coordinator).copied().unwrap_or_default();
+        let is_relevant = slot < end_slot + timing.get_max_term_slots() && 10 * depot_count >= timing.node_count();
+        if is_relevant { depot_count } else { 0 }
     }
 
     /// Returns the number of recent failed terms of `coordinator`, if it is suspected in `slot`, and otherwise 0.
@@ -89,6 +104,15 @@ mod tests {
         assert_eq!([10_099, 10_100].map(|slot| suspicions.count_failures(3, slot)), [2, 0]);
         play_term(&mut suspicions, &[(false, true)], 60_100);
         assert_eq!(suspicions.count_failures(3, 60_100), 1);
+    }
+
+    #[test]
+    fn backlog_counts_only_if_it_is_large_and_recent() {
+        let (mut suspicions, timing) = (Suspicions::default(), Timing::new(RadioParameters::DEFAULT, 150));
+        suspicions.record_backlog(3, 15, 100);
+        assert_eq!([3_099, 3_100].map(|slot| suspicions.count_backlog(3, slot, &timing)), [15, 0]);
+        suspicions.record_backlog(3, 14, 101);
+        assert_eq!(suspicions.count_backlog(3, 200, &timing), 0);
     }
 
     #[test]

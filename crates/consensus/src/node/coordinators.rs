@@ -23,6 +23,10 @@ impl Node {
         self.grid.leadership.update_roster(coordinators, online_nodes, self.grid.censorship.is_suspended(slot));
         let term = self.find_coordinator_term(slot);
         let is_failing = term.is_some_and(|(_, start)| self.is_term_failing(start, slot));
+        if let Some((leader, _)) = term.filter(|_| self.grid.leadership.roster().contains(self.signer.index)) {
+            let time = GridTime::of_slot(slot.saturating_sub(2 * self.get_pace_slots()));
+            self.grid.suspicions.record_backlog(leader, self.grid.peers.count_waiting_depots(time, 0), slot);
+        }
         let is_lagging = term.is_some() && self.is_lagging();
         self.grid.suspicions.review_term(term, is_lagging, is_failing, slot, &self.timing);
     }
