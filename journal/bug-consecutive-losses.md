@@ -10,5 +10,5 @@ The third unscheduled batch was heard at 649.7 s and ended the term. The entries
 The protocol makes such a sequence last long. After one round of unanswered grants, the leader gave the depot only one status window per round,
 so its last eight lost frames span 29 s.
 
-**Status.** Open, as `common_loss_meets_the_deadline`. The test `common_loss` requires the deadline on three of five seeds.
-A remedy to try: under common loss, give a depot whose request is unserved and whose reports are missing several status windows per round.
+**Remedy.** Under common loss, a depot with a request keeps a status window in each of a round's plans although it seems off (rule D4).
+That gives it up to four windows per round instead of one. Later changes have moved the losses of that seed, so the run cannot be repeated.
