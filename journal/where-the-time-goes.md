@@ -62,3 +62,8 @@ The shares cover the whole load, not each phase up to its 90% mark, which is 89 
 
 **Conclusions.** The host's load explained the 10.9 s: on an idle host, `counter` is within 5% of the simulator. Nodes compute for 1% of the time and wait for 99%, so
 faster code gains nothing. What counts is how they coordinate: fewer bytes per round, and fewer entries that miss a proposal.
+
+## Question for many machines
+
+After the changes that followed the first table, where do the deadline and the capacity end? A share of misses near 3% needs hundreds of runs at full size,
+and all scenarios together need about 1,250 runs, or some 25 core-hours. The development machine needs its cores for the tests, so 16 machines with 8 cores run them.
