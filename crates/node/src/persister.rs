@@ -52,7 +52,7 @@ impl Persister {
                 record_batch.map_or(Ok(()), |batch| self.confirm_batch(shared, &batch))?;
                 self.writer.run_due_wal_checkpoint()?;
             }
-            self.vote_files.run_due_replacement()?;
+            self.vote_files.run_due_replacement(Instant::now())?;
             if checkpoint_thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
                 continue;
             }

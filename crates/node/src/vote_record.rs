@@ -25,12 +25,12 @@ const FORMAT_VERSION: u8 = 1;
 /// Writes alternate between two slots in different disk blocks, so a torn write leaves the previous record.
 const SLOT_BYTES: usize = 4096;
 const SLOT_COUNT: usize = 2;
-/// A running node moves the record to a new file at most this often.
-const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(5);
-/// The interval is also this many times the duration of the last move, so that a slow disk delays few votes.
-const REPLACEMENT_INTERVAL_FACTOR: u32 = 100;
-/// It bounds the age of a backup that is trusted, however slow one move was.
-const MAX_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
+/// The greatest age, at a crash, of a backup of the record that is trusted.
+const MAX_BACKUP_AGE: Duration = Duration::from_secs(60);
+/// A running node moves the record to a new file this often. Each move writes about 100 kB of metadata.
+const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(50);
+/// The time after which it tries again on a full disk.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// `atomic-write-file` names a temporary file `.NAME.` and this many random letters and digits.
 const TEMPORARY_SUFFIX_BYTES: usize = 6;
 const FOUNDING_MARKER_FILE: &str = "founding.marker";
@@ -240,33 +240,28 @@ impl VoteFiles {
     }
 
     /// Calls [`Self::replace_record_file`], unless the last call is too recent.
-    pub fn run_due_replacement(&mut self) -> Result<(), VoteRecordError> {
-        let now = Instant::now();
+    pub fn run_due_replacement(&mut self, now: Instant) -> Result<(), VoteRecordError> {
         if now < self.replacement_time { Ok(()) } else { self.replace_record_file(now) }
     }
 
     /// Moves the record to a new file if it has changed, so that no earlier backup is trusted when it is written in place.
-    /// A full disk is an error if a try after the one at `start` would exceed [`MAX_REPLACEMENT_INTERVAL`].
+    /// A full disk is an error if a try after the one at `start` would exceed [`MAX_BACKUP_AGE`].
     pub fn replace_record_file(&mut self, start: Instant) -> Result<(), VoteRecordError> {
         let Some(reuse_time) = self.reuse_time else { return Ok(()) };
         match self.record_file.replace_file() {
             // A vote needs no free space, and the old file is still in place. Its slots may be bound to no file by now.
             Err(VoteRecordError::Record { cause, .. })
                 if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
-                    && start + MIN_REPLACEMENT_INTERVAL < reuse_time + MAX_REPLACEMENT_INTERVAL =>
+                    && start + RETRY_INTERVAL < reuse_time + MAX_BACKUP_AGE =>
             {
                 tracing::warn!(%cause, "cannot move the vote record to a new file");
                 self.record_file.write_slot()?;
             }
             result => self.reuse_time = result.map(|()| None)?,
         }
-        self.replacement_time = start + compute_replacement_interval(start.elapsed());
+        self.replacement_time = start + if self.reuse_time.is_some() { RETRY_INTERVAL } else { REPLACEMENT_INTERVAL };
         Ok(())
     }
-}
-
-fn compute_replacement_interval(move_duration: Duration) -> Duration {
-    (REPLACEMENT_INTERVAL_FACTOR * move_duration).clamp(MIN_REPLACEMENT_INTERVAL, MAX_REPLACEMENT_INTERVAL)
 }
 
 /// Fails unless the vote record of `config` can be told from a copy after a power cut.
@@ -380,15 +375,4 @@ pub(crate) fn has_key_entries(
     }
     let may_have_entry = |height| store.get_block(height).is_none_or(|stored| stored.block.find_batch(depot).is_some());
     ledger.get_next_sequence(depot) > 0 && (key_height + 1..=ledger.height()).any(may_have_entry)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn slow_move_delays_the_next_by_at_most_a_minute() {
-        let intervals = [1, 300, 3000, 30_000].map(Duration::from_millis).map(compute_replacement_interval);
-        assert_eq!(intervals.map(|interval| interval.as_secs()), [5, 30, 60, 60]);
-    }
 }

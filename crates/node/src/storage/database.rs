@@ -31,6 +31,8 @@ pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeInde
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // A large sort needs a temporary file, and no other directory need be writable. The setting is the whole process's.
     connection.pragma_update(None, "temp_store_directory", std::path::absolute(directory)?.to_string_lossy())?;
+    // It has no effect on an existing database.
+    connection.pragma_update(None, "page_size", wal::PAGE_BYTES)?;
     // The pragma commits after its row, so only reading to the end shows its error.
     connection.pragma(None, "journal_mode", "WAL", |_| Ok(()))?;
     // In WAL mode, only `synchronous = FULL` syncs the log at each commit.

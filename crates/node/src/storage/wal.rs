@@ -10,12 +10,17 @@ use std::path::Path;
 use rusqlite::Connection;
 
 use super::error::StorageFault;
-use super::files::{BUFFER_BYTES, WAL_FILE};
+use super::files::{BUFFER_BYTES, DATABASE_FILE, WAL_FILE};
 
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
-/// SQLite's default, which every release has used.
-pub(super) const PAGE_BYTES: usize = 4096;
+/// The page size of a new database. The log stores each changed page whole, and a transaction changes a few bytes in each
+/// of several pages, so this sets the wear of the disk.
+pub(crate) const PAGE_BYTES: usize = 1024;
+/// The page size of a database that a release up to 0.3.0 has created.
+pub(super) const LEGACY_PAGE_BYTES: usize = 4096;
+/// The position of the page size in the database file.
+const PAGE_SIZE_OFFSET: u64 = 16;
 /// The unit that a disk writes atomically.
 const SECTOR_BYTES: usize = 512;
 
@@ -53,18 +58,19 @@ pub(super) fn rewrite_log(directory: &Path) -> Result<(), StorageFault> {
 /// A power cut can leave invalid frames only in the last transaction, since the next one starts after the sync.
 pub(super) fn check_frames(directory: &Path) -> Result<(), StorageFault> {
     let Some(log) = open_log(directory)? else { return Ok(()) };
-    let frame_count = (log.metadata()?.len() as usize).saturating_sub(HEADER_BYTES) / (FRAME_HEADER_BYTES + PAGE_BYTES);
-    if frame_count == 0 {
+    let content_bytes = (log.metadata()?.len() as usize).saturating_sub(HEADER_BYTES);
+    if content_bytes == 0 {
         return Ok(());
     }
+    let frame_bytes = FRAME_HEADER_BYTES + read_page_bytes(directory)?;
     let mut input = BufReader::with_capacity(BUFFER_BYTES, log);
-    let (mut header, mut frame) = ([0; HEADER_BYTES], [0; FRAME_HEADER_BYTES + PAGE_BYTES]);
+    let (mut header, mut frame) = ([0; HEADER_BYTES], vec![0; frame_bytes]);
     input.read_exact(&mut header)?;
     let mut checksum = Checksum { is_big_endian: header[3] & 1 == 1, sums: [0, 0] };
     let is_header_valid = checksum.add_bytes(&header[..24]) == header[24..];
     let mut salt = is_header_valid.then(|| header[16..24].to_vec());
     let (mut invalid_number, mut has_later_commit) = ((!is_header_valid).then_some(1), false);
-    for index in 0..frame_count {
+    for index in 0..content_bytes / frame_bytes {
         input.read_exact(&mut frame)?;
         // Frames with another salt remain from before the last restart of the log.
         let is_current = frame[8..16] == *salt.get_or_insert_with(|| frame[8..16].to_vec());
@@ -83,6 +89,16 @@ pub(super) fn check_frames(directory: &Path) -> Result<(), StorageFault> {
         has_later_commit = frame[4..8] != [0; 4] && !is_split;
     }
     Ok(())
+}
+
+/// Returns the page size from the database file, since the log's own header may be damaged.
+fn read_page_bytes(directory: &Path) -> Result<usize, StorageFault> {
+    let mut bytes = [0; 2];
+    File::open(directory.join(DATABASE_FILE))?.read_at(&mut bytes, PAGE_SIZE_OFFSET)?;
+    match usize::from(u16::from_be_bytes(bytes)) {
+        page_bytes @ (PAGE_BYTES | LEGACY_PAGE_BYTES) => Ok(page_bytes),
+        page_bytes => Err(StorageFault::Corrupt(format!("the page size of {DATABASE_FILE} is {page_bytes}"))),
+    }
 }
 
 fn open_log(directory: &Path) -> Result<Option<File>, StorageFault> {

@@ -16,8 +16,8 @@ use super::running_time::{RunningClock, raise_running_time};
 use super::transaction::SqlTransaction;
 use super::wal;
 
-/// The number of changed rows after which the write-ahead log, about 3 MB by then, is moved into the database file.
-const WAL_CHECKPOINT_INTERVAL_ROWS: u64 = 250;
+/// The write-ahead log, about 3 MB by then, is moved into the database file once the changed rows times the page size reach this.
+const WAL_CHECKPOINT_INTERVAL_BYTES: u64 = 1_024_000;
 
 /// The only connection that writes or checkpoints the WAL. After an error it must not be used again: the kernel may
 /// have discarded the data of a failed sync, and a second sync would then succeed without it.
@@ -31,6 +31,7 @@ pub(crate) struct Writer {
     pub running_clock: RunningClock,
     count_file: Arc<CountFile>,
     committee: Committee,
+    pub wal_checkpoint_interval_rows: u64,
     /// The connection's count of changed rows at the last WAL checkpoint.
     wal_checkpoint_row_count: u64,
     /// Whether no transaction has followed the last complete WAL checkpoint.
@@ -69,6 +70,8 @@ impl Writer {
                 counters: Counters::select(&connection)?,
                 running_clock: RunningClock::start(&connection)?,
                 count_file,
+                wal_checkpoint_interval_rows: WAL_CHECKPOINT_INTERVAL_BYTES
+                    / connection.pragma_query_value(None, "page_size", |row| row.get::<_, u64>(0))?,
                 connection,
                 committee: ledger.committee().clone(),
                 wal_checkpoint_row_count: 0,
@@ -117,7 +120,7 @@ impl Writer {
     ///
     /// SQLite's automatic checkpoint is off, because it delays the commit that triggers it and ignores its own errors.
     pub fn run_due_wal_checkpoint(&mut self) -> Result<(), StorageError> {
-        if self.connection.total_changes() >= self.wal_checkpoint_row_count + WAL_CHECKPOINT_INTERVAL_ROWS {
+        if self.connection.total_changes() >= self.wal_checkpoint_row_count + self.wal_checkpoint_interval_rows {
             self.wal_checkpoint_row_count = self.connection.total_changes();
             self.check_files()?;
             self.is_wal_empty = run_in_directory(&self.directory, || {

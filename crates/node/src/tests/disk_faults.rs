@@ -83,6 +83,8 @@ impl Workload {
             });
         };
         let mut storage = open_storage(&self.depot)?;
+        // The longest task must pass a checkpoint.
+        storage.writer.wal_checkpoint_interval_rows = 250;
         // A running node acts on all that its start has read.
         *confirmed = run_without_disk(|| self.check_database(*confirmed));
         assert_eq!(storage.ledger.height(), confirmed.height);

@@ -38,6 +38,17 @@ fn is_sync_blocked(descriptor: c_int) -> bool {
 
 thread_local! {
     static ACTIVE_DISK: Cell<Option<*mut FaultyDisk>> = const { Cell::new(None) };
+    static FSYNC_COUNT: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Returns how often this thread has called `fsync`, as opposed to `fdatasync`.
+pub fn get_fsync_count() -> usize {
+    FSYNC_COUNT.get()
+}
+
+fn count_fsync(descriptor: c_int) -> c_int {
+    FSYNC_COUNT.set(FSYNC_COUNT.get() + 1);
+    descriptor
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -282,7 +293,7 @@ replace_function!(pwrite64(file: c_int, data: *const c_void, length: usize, offs
     Write, Some(file), Some(offset), libc::SYS_pwrite64, file, data, length, offset);
 replace_function!(ftruncate64(file: c_int, length: i64) -> c_int,
     Write, Some(file), None, libc::SYS_ftruncate, file, length);
-replace_function!(fsync(file: c_int) -> c_int, Sync, Some(file), None, libc::SYS_fsync, file);
+replace_function!(fsync(file: c_int) -> c_int, Sync, Some(count_fsync(file)), None, libc::SYS_fsync, file);
 replace_function!(fdatasync(file: c_int) -> c_int, Sync, Some(file), None, libc::SYS_fdatasync, file);
 replace_function!(unlink(path: *const c_char) -> c_int,
     ChangeEntry, None, None, libc::SYS_unlinkat, libc::AT_FDCWD, path, 0);

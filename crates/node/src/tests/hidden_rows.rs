@@ -11,9 +11,8 @@ use super::faulty_disk::FaultyDisk;
 use super::fixture::{Depot, copy_directory};
 use super::restore::create_depot_with_submissions;
 use super::storage::open_storage;
-use crate::storage::{Reader, StorageError, SubmissionFilter};
+use crate::storage::{PAGE_BYTES, Reader, StorageError, SubmissionFilter};
 
-const PAGE_BYTES: usize = 4096;
 /// The header of a page and its first cell pointers.
 const HEADER_BYTES: usize = 12;
 

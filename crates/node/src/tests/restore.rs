@@ -14,7 +14,7 @@ use slotledger_replica::{Store, Submission, SubmissionState, WriteBatch};
 use super::faulty_disk::FaultyDisk;
 use super::fixture::{Depot, assert_error_contains, copy_directory, create_issue};
 use super::storage::{create_depot_with_history, damage_rows, execute_sql, open_storage};
-use crate::storage::Reader;
+use crate::storage::{PAGE_BYTES, Reader};
 use crate::{RestoreError, RestoreSummary, restore_with_loss};
 
 /// The tables that no archive can rebuild.
@@ -194,13 +194,13 @@ fn restore_passes_a_cell_whose_length_exceeds_every_limit() {
             (depot.config.data_dir.join("ledger.db"), "SELECT rootpage FROM sqlite_schema WHERE name = ?1");
         let page: usize = Connection::open(&path).unwrap().query_row(query, [name], |row| row.get(0)).unwrap();
         let mut bytes = fs::read(&path).unwrap();
-        let page = &mut bytes[(page - 1) * 4096..][..4096];
-        // The first cell moves to offset 1024. Its payload has 2^31 - 1 bytes, and its header 2^14.
+        let page = &mut bytes[(page - 1) * PAGE_BYTES..][..PAGE_BYTES];
+        // The first cell moves to offset 256. Its payload has 2^31 - 1 bytes, and its header 2^14.
         let header: &[u8] = if name == "submissions" { &[1, 0x81, 0x80, 0] } else { &[0x81, 0x80, 0] };
         let cell = [&[0x87, 0xff, 0xff, 0xff, 0x7f], header].concat();
-        page[1024..][..cell.len()].copy_from_slice(&cell);
-        page[5..7].copy_from_slice(&1024_u16.to_be_bytes());
-        page[8..10].copy_from_slice(&1024_u16.to_be_bytes());
+        page[256..][..cell.len()].copy_from_slice(&cell);
+        page[5..7].copy_from_slice(&256_u16.to_be_bytes());
+        page[8..10].copy_from_slice(&256_u16.to_be_bytes());
         fs::write(path, bytes).unwrap();
         let (_, loss) =
             restore_with_loss(&depot.config, depot.blocks.iter().cloned().map(Ok::<_, Infallible>)).unwrap();
@@ -225,7 +225,7 @@ fn erase_table(depot: &Depot, table: &str) {
     let (path, query) = (depot.config.data_dir.join("ledger.db"), "SELECT rootpage FROM sqlite_schema WHERE name = ?1");
     let page: usize = Connection::open(&path).unwrap().query_row(query, [table], |row| row.get(0)).unwrap();
     let mut bytes = fs::read(&path).unwrap();
-    bytes[(page - 1) * 4096..][..4096].fill(0);
+    bytes[(page - 1) * PAGE_BYTES..][..PAGE_BYTES].fill(0);
     fs::write(path, bytes).unwrap();
 }
 

@@ -4,12 +4,12 @@ use rusqlite::Connection;
 use slotledger_ledger::Genesis;
 use slotledger_replica::{Store, View, WriteBatch};
 
-use super::faulty_disk::FaultyDisk;
+use super::faulty_disk::{FaultyDisk, get_fsync_count};
 use super::fixture::{
     Depot, RunningNode, assert_error_contains, copy_directory, create_issue, create_parameters, wait_until,
 };
 use super::restore::store_pending_submission;
-use crate::storage::{Reader, Storage, StorageError, StorageFault};
+use crate::storage::{PAGE_BYTES, Reader, Storage, StorageError, StorageFault};
 use crate::{Server, storage};
 
 pub fn open_storage(depot: &Depot) -> Result<Storage, StorageError> {
@@ -117,6 +117,22 @@ fn synced_batch_survives_without_a_clean_shutdown() {
     copy_directory(&depot.config.data_dir, &copy);
     Storage::open(&copy, &depot.genesis, 1).unwrap();
     assert_eq!(Reader::open(&copy).unwrap().get_voting_state().unwrap().unwrap(), b"votes");
+}
+
+/// `scripts/measure_disk_writes.py` measures the wear that follows from this.
+#[test]
+fn vote_adds_less_than_one_disk_block_to_the_log_and_syncs_no_metadata() {
+    let depot = Depot::new();
+    let mut writer = open_storage(&depot).unwrap().writer;
+    let get_log_bytes = || fs::metadata(depot.config.data_dir.join("ledger.db-wal")).unwrap().len();
+    let mut write_vote = |vote| {
+        writer.write_batch(&WriteBatch { voting_state: Some(vec![vote; 400]), ..WriteBatch::default() }).unwrap()
+    };
+    write_vote(1);
+    let (log_bytes, fsync_count) = (get_log_bytes(), get_fsync_count());
+    write_vote(2);
+    assert!((400..4096).contains(&(get_log_bytes() - log_bytes)));
+    assert!(fsync_count > 0 && get_fsync_count() == fsync_count, "SQLite lacks the flag of .cargo/config.toml");
 }
 
 #[test]
@@ -266,8 +282,12 @@ fn clean_stop_leaves_nothing_in_the_log() {
 #[test]
 fn damaged_frame_is_named_without_the_copy_of_the_transaction_count() {
     // The magic number, the salt, a page number, a frame's salt, its checksum and its page.
-    for offset in [1, 18, 35, 42, 50, 2000] {
+    let offsets = [1, 18, 35, 42, 50, 1000];
+    for (page_bytes, offset) in [PAGE_BYTES, 4096].into_iter().flat_map(|bytes| offsets.map(|offset| (bytes, offset))) {
         let depot = Depot::new();
+        fs::create_dir_all(&depot.config.data_dir).unwrap();
+        let pragmas = format!("PRAGMA page_size = {page_bytes}; PRAGMA journal_mode = WAL");
+        rusqlite::Connection::open(depot.config.data_dir.join("ledger.db")).unwrap().execute_batch(&pragmas).unwrap();
         let mut writer = open_storage(&depot).unwrap().writer;
         (0..2).for_each(|_| {
             writer
@@ -296,8 +316,8 @@ fn torn_page_of_the_counters_is_repaired_from_the_log_at_every_generation() {
         let (old_bytes, log) = (fs::read(&path).unwrap(), fs::read(path.with_extension("db-wal")).unwrap());
         disk.run_with_disk(None, || open_storage(&depot).map(drop)).unwrap();
         let mut bytes = fs::read(&path).unwrap();
-        for (page, old_page) in bytes.chunks_mut(4096).zip(old_bytes.chunks(4096)) {
-            page[2048..].copy_from_slice(&old_page[2048..]);
+        for (page, old_page) in bytes.chunks_mut(PAGE_BYTES).zip(old_bytes.chunks(PAGE_BYTES)) {
+            page[PAGE_BYTES / 2..].copy_from_slice(&old_page[PAGE_BYTES / 2..]);
         }
         fs::write(&path, bytes).unwrap();
         fs::write(path.with_extension("db-wal"), log).unwrap();

@@ -230,7 +230,7 @@ fn faults_in_a_row_lose_no_vote_that_a_process_has_written_or_read() {
                 (vote + 1..=vote + vote_count).try_for_each(|vote| {
                     let batch = WriteBatch { vote_record: Some(vec![vote]), ..WriteBatch::default() };
                     files.write_batch(&batch).map(|()| (confirmed_vote, may_be_copy) = (vote, false))?;
-                    files.run_due_replacement()
+                    files.run_due_replacement(Instant::now())
                 })
             });
             assert_eq!(result.is_err(), disk.has_failed, "seed {seed}: {result:?}");
@@ -294,6 +294,23 @@ fn a_file_system_that_cannot_identify_the_record_after_a_power_cut_is_named() {
         let is_expected = expected_word.map_or(defect.is_none(), |word| defect.is_some_and(|text| text.contains(word)));
         assert!(is_expected, "{file_id:?} on {record_type:x}, data on {data_type:x}: {defect:?}");
     }
+}
+
+/// An idle storage thread looks every 5 s, so a move that is due after 55 s keeps the documented minute.
+#[test]
+fn record_moves_within_55_s_of_the_last_move_but_not_after_each_vote() {
+    let Depot { config, directory: _directory, .. } = create_joined_depot();
+    let (mut files, start) =
+        (VoteFiles::open(&config, &create_key(1).public_key(), CHAIN_ID).unwrap().0, Instant::now());
+    let read_file_id =
+        || FileId::read(&fs::File::open(config.secret_key_file.with_extension("votes")).unwrap()).unwrap();
+    let moves = [0, 45, 55, 100, 110].map(|time_s| {
+        let file_id = read_file_id();
+        files.write_batch(&WriteBatch { vote_record: Some(vec![7]), ..WriteBatch::default() }).unwrap();
+        files.run_due_replacement(start + Duration::from_secs(time_s)).unwrap();
+        !read_file_id().is_same_file(&file_id)
+    });
+    assert_eq!(moves, [true, false, true, false, true]);
 }
 
 #[test]

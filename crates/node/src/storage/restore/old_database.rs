@@ -47,7 +47,8 @@ impl OldDatabase {
             let ignores_log = is_log_empty || matches!(check, Err(StorageFault::MismatchedLog(_)));
             record_damage(check, &mut losses)?;
             // An interrupted first start can leave one page, which has no table, and a rollback journal.
-            let is_empty = ignores_log && get_file_bytes(&directory.join(DATABASE_FILE))? <= wal::PAGE_BYTES as u64;
+            let is_empty =
+                ignores_log && get_file_bytes(&directory.join(DATABASE_FILE))? <= wal::LEGACY_PAGE_BYTES as u64;
             let file = if is_empty { None } else { skip_damage(open_file(directory, ignores_log))? };
             if file.is_none() && !is_empty {
                 losses.push(format!("{DATABASE_FILE} cannot be opened, so all its submissions and ids are lost"));
