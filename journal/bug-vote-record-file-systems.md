@@ -15,6 +15,7 @@ FAT, exFAT and NFS were not mounted; their rows follow from the drivers' known b
 A move costs three syncs. It follows a changed record after 5 s, or after 100 times the last move's duration, up to a minute. So the storage
 thread spends at most 1% on it at 200 ms per sync. Without that limit, a model acting as tester forked a ledger with one sync of 3 s and a backup from 75 s
 before the crash (`slow_move_delays_the_next_by_at_most_a_minute`). **What remains** is a backup from within that interval before a crash.
+The interval later became a fixed 50 s, because the moves [wore the disk](disk-writes.md).
 
 A full disk under the key suspended the moves without a limit, and two models acting as testers forked a ledger with it. Only a new inode makes an earlier backup a copy, so the node now stops once it
 has failed to move the record for a minute (`a_disk_that_stays_full_*`). It already refused to start with that disk.
