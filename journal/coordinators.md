@@ -46,6 +46,8 @@ unless the whole term is jammed. The price is that `serve_last` escapes suspicio
 
 ## Guests
 
+[Proof of censorship](proof-of-censorship.md) has since replaced them.
+
 One rule stands for both of the design's escapes, the open turn and the officers' statement in owner windows. An honest guest commits the
 officers' operation like any entry, so nothing new travels by radio. Officers wait for an honest guest: about 3 minutes with probability 2/3, and so on.
 
