@@ -11,7 +11,7 @@ quorum is safe only if no other depot can serve the same persons meanwhile, what
 |---|---|
 | Defer the operation until the acknowledgement | `undo-depots` must not wait for the depot that it undoes. A register of thousands of rows would apply in parts, and reports replay operations at their own position. |
 | Give each change a later effective date | A connected depot, the usual case, would delay every move by 14 days and a period. |
-| **Apply the change at once, and hold the persons** | Chosen. Only the issue at another depot waits. Every path that changes a home or moves persons ends in one of two functions, so a later operation cannot forget the rule. |
+| **Apply the change at once, and hold the persons** | Chosen. Only the ordinary issue waits. Every path that changes a home or moves persons ends in one of two functions, so a later operation cannot forget the rule. |
 
 A hold follows persons through splits and merges. Shares within one household are not told apart, so a merge holds the whole receiving
 household. Undoing that merge releases it. An acknowledgement names the height that the node had, and not its own position: a node may
@@ -35,6 +35,12 @@ The vote record does not suffice: a node that is cut off casts no vote, so a rol
 counter would serve the same households again. `node.offline` has the highest ticket. It costs one more sync for each batch of
 submissions, and only while the counter is enabled.
 
+## Measurements
+
+With 3,000 queued baskets at a real node, each took 2.3 ms of CPU from the first to the last, the process peaked at 35 MiB, and the queue
+committed in 72 s among four depots. The search detects each of eight removed rules within its first 13 seeds: the holds of a move, a split and
+a lifted policy, the acknowledged height, the tags, the overdraw's mark, the 14 days and the rollback check.
+
 ## Wrong guesses
 
 | Guess | Found by | Rule now |
@@ -42,5 +48,6 @@ submissions, and only while the counter is enabled.
 | After a checkpoint, each skipped sequence number was one entry of the queue | The search: a date report had overtaken the queue, so a handover was dropped as `unknown` | Generated entries are counted apart, and an unbooked handover is always kept |
 | Any unbooked offline entry can be sent again after a checkpoint | The search: a rejected withdrawal shifted the targets of later ones | Only handovers are |
 | A handover divides evenly among the persons whom the depot saw | The search: one of them had collected before, so the others kept an allowance | What one household cannot bear goes to the others first |
+| The awaited depot itself may go on serving | The search: its waiting scan spent the shares of merged persons whom it had then served offline | A hold binds every depot |
 | The monotonic clock can wait for the radio | The browser test: with a dead radio, nobody could state the date | It starts with the process |
 | A reversal's encoded target is its true one | The browser test: a search for the card stopped the node with a corrupt index | The index and its check both resolve the target |

@@ -137,6 +137,20 @@ fn a_ration_per_household_that_those_who_left_have_collected_too_is_marked() {
 }
 
 #[test]
+fn a_waiting_scan_cannot_spend_the_share_of_persons_who_have_come_back() {
+    let mut fixture = create_fixture("home_depot");
+    fixture.apply_operation(json!({"update": {"set_registration": {"is_enabled": true}}}));
+    fixture.assert_applied(HOME_DEPOT, json!({"kind": "split_household", "household": CARD, "new_card": 7, "size": 1}));
+    fixture.assert_applied(HOME_DEPOT, create_issue(CARD, 50));
+    let entry = fixture.accept_offline(0, create_issue(7, 50));
+    let change = fixture.ledger.iter_provisional_changes(None).next().unwrap().change;
+    fixture.apply_operation(json!({"revoke_households": [change]}));
+    fixture.assert_rejected(HOME_DEPOT, create_issue(CARD, 50), "awaits_acknowledgement");
+    assert_eq!(list_markers(&fixture.commit_at_home(&entry)), [MovementKind::BlockedCard]);
+    assert_eq!(fixture.get_rice_allowance(CARD).remaining, 0);
+}
+
+#[test]
 fn an_overdraw_is_marked_and_counts_against_the_next_period_until_it_is_reversed() {
     let mut fixture = create_fixture("any_depot");
     let entry = fixture.accept_offline(0, create_issue(CARD, 100));

@@ -160,6 +160,11 @@ impl Depot {
         submission.map(|submission| submission.state)
     }
 
+    pub fn list_pending_ids(&self) -> Vec<String> {
+        let Ok(submissions) = self.disk.get_pending_submissions();
+        submissions.into_iter().filter_map(|submission| submission.id).collect()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty() && self.view.is_recovered
     }

@@ -82,6 +82,8 @@ struct World {
     scans: BTreeMap<String, Handover>,
     /// By the id of an offline reversal, that of its scan.
     withdrawn_ids: BTreeMap<String, String>,
+    /// The entries that were pending on a restored disk, and no longer on the one that it replaced.
+    restored_scan_ids: Vec<String>,
     /// The scans whose withdrawal was rejected.
     missed_scan_ids: Vec<String>,
     /// The number of applied copies of each offline entry.
@@ -114,6 +116,7 @@ impl World {
             scans: BTreeMap::new(),
             change_entries: Vec::new(),
             missed_scan_ids: Vec::new(),
+            restored_scan_ids: Vec::new(),
             is_traced: std::env::var_os("TRACE_EVENTS").is_some(),
             withdrawn_ids: BTreeMap::new(),
             booking_counts: BTreeMap::new(),
@@ -186,13 +189,23 @@ impl World {
                     if let Some(handover) = self.truth.handovers.get_mut(&id) {
                         assert_eq!(entry.get_occurred_on(), Some(self.genesis_ledger.date().add_days(handover.day)));
                         handover.is_marked = is_marked;
+                        handover.is_too_late = self.day > handover.day + 31;
                     }
                 }
                 (Entry::Issue { beneficiary: slotledger_ledger::Beneficiary::Household(card), lines }, Some(id)) => {
                     // A restored disk may have the scan, and not the withdrawal that has already committed.
                     self.withdrawn_ids.retain(|_, scan_id| *scan_id != id || !self.missed_scan_ids.contains(&id));
                     let (day, quantity) = (self.day, lines[0].quantity);
-                    let scan = Handover { depot, card, day, quantity, may_overdraw: false, is_lost: false, is_marked };
+                    let scan = Handover {
+                        depot,
+                        card,
+                        day,
+                        quantity,
+                        may_overdraw: self.restored_scan_ids.contains(&id),
+                        is_lost: false,
+                        is_too_late: false,
+                        is_marked,
+                    };
                     assert!(self.scans.insert(id, scan).is_none());
                 }
                 (
@@ -297,9 +310,19 @@ impl World {
             json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": card, "is_offline": true});
         if let Ok((id, _)) = self.submit_request(depot, request) {
             let (depot, day) = (depot as u16, self.day);
-            self.truth
-                .handovers
-                .insert(id, Handover { depot, card, day, quantity, may_overdraw, is_lost: false, is_marked: false });
+            self.truth.handovers.insert(
+                id,
+                Handover {
+                    depot,
+                    card,
+                    day,
+                    quantity,
+                    may_overdraw,
+                    is_lost: false,
+                    is_too_late: false,
+                    is_marked: false,
+                },
+            );
             self.count_event("offline handovers");
         }
     }
@@ -349,7 +372,10 @@ impl World {
                 ("power cuts", depot.take_backup(), Some(depot.get_record()))
             }
         };
+        let pending_ids = depot.list_pending_ids();
         self.depots[index] = Depot::boot(index as NodeIndex, disk, record, self.create_id());
+        let restored_ids = self.depots[index].list_pending_ids().into_iter().filter(|id| !pending_ids.contains(id));
+        self.restored_scan_ids.extend(restored_ids);
         self.count_event(name);
         self.trace_event(format_args!("depot {index}: {name}"));
         if name == "lost disks" && self.may_lose_devices {
@@ -509,4 +535,37 @@ fn no_household_collects_twice_under_home_depot_and_every_overdraw_is_reported()
         "rejected: awaits_acknowledgement",
     ];
     assert!(expected_names.iter().all(|&name| totals.get(name) > Some(&0)), "a case was never reached: {totals:#?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: resent_withdrawal_reverses_no_later_issue")]
+fn resent_withdrawal_reverses_no_later_issue() {
+    let mut world = World::new(&create_genesis(), 0);
+    world.start_day(0);
+    world.apply_operation(json!({"update": {"set_collection": {"policy": "any_depot"}}}));
+    world.drain_queues();
+    let (clock, card) = (world.get_clock(), HOUSEHOLD_COUNT - 1);
+    let issue = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": card});
+    let (scan_id, _) = world.submit_request(0, issue.clone()).unwrap();
+    world.depots[0].review_state(false, clock);
+    let Depot { replica, view, .. } = &mut world.depots[0];
+    replica.open_offline_counter(view, clock).unwrap();
+    world.submit_request(0, json!({"kind": "reverse", "target_id": scan_id, "is_offline": true})).unwrap();
+
+    world.depots[0] = Depot::boot(0, Depot::create_empty_disk(&world.genesis_ledger), None, world.create_id());
+    while !world.depots[0].view.is_recovered {
+        world.run_round();
+    }
+    world.submit_request(0, issue).unwrap();
+    world.drain_queues();
+    let stock = world.get_ledger().get_stock(0, 0);
+    assert_eq!(stock, OPENING_STOCK - 1, "known bug: resent_withdrawal_reverses_no_later_issue");
+}
+
+#[test]
+#[should_panic(expected = "known bug: handover_after_a_chain_of_unseen_merges_is_no_overdraw")]
+fn handover_after_a_chain_of_unseen_merges_is_no_overdraw() {
+    let result = std::panic::catch_unwind(|| World::new(&create_genesis(), 91285).run_history());
+    let is_false_report = result.is_err_and(|error| error.downcast::<String>().unwrap().starts_with("false report"));
+    assert!(!is_false_report, "known bug: handover_after_a_chain_of_unseen_merges_is_no_overdraw");
 }

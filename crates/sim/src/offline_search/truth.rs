@@ -13,10 +13,13 @@ pub struct Handover {
     pub card: u64,
     pub day: u16,
     pub quantity: u64,
-    /// Whether the offline counter gave it while the last policy that its depot knew was `any_depot`.
+    /// Whether the offline counter gave it while the last policy that its depot knew was `any_depot`, or it is
+    /// a scan that had ended and that a backup has brought back.
     pub may_overdraw: bool,
     /// Whether a disk and the device that held it were both lost before it committed.
     pub is_lost: bool,
+    /// Whether it committed more than 31 days later, when the ledger may have deleted the collections of its period.
+    pub is_too_late: bool,
     /// Whether the ledger has marked it as beyond the allowance.
     pub is_marked: bool,
 }
@@ -80,7 +83,8 @@ impl Truth {
                 // A lost handover costs at most its own quantity.
                 if sum(false) > limit {
                     assert!(handovers.iter().any(|it| it.may_overdraw), "second ration under home_depot: {context}");
-                    assert!(is_marked, "unreported overdraw: {context}");
+                    let is_too_late = handovers.iter().any(|it| it.is_too_late);
+                    assert!(is_marked || is_too_late, "unreported overdraw: {context}");
                     excess.overdrawn_count += 1;
                 }
                 excess.lost_count += usize::from(sum(false) <= limit && sum(false) + sum(true) > limit);

@@ -43,8 +43,9 @@ impl Executor<'_> {
             Vec::from_iter(self.list_holds(departure.source).into_iter().map(|(it, hold)| (it, hold.notice)));
         let [source_home, target_home] = [departure.source, change.target]
             .map(|card| self.find_former_holder(card).and_then(|(_, household)| household.get_home_depot()));
-        let other_home = source_home.filter(|_| source_home != target_home);
-        notices.extend(other_home.and_then(|depot| Some((depot, self.create_depot_notice(depot)?))));
+        // Within one home, only an undoing can bring persons into a household without that depot's knowledge.
+        let unaware_home = source_home.filter(|_| source_home != target_home || departure.undone_id.is_some());
+        notices.extend(unaware_home.and_then(|depot| Some((depot, self.create_depot_notice(depot)?))));
         let merge_id = (!change.is_new_card && departure.undone_id.is_none()).then_some(id);
         for (depot, notice) in notices {
             self.add_hold(change.target, depot, notice, merge_id);
@@ -56,7 +57,7 @@ impl Executor<'_> {
         }
     }
 
-    /// Rejects an issue of `lines` to `household` of `card` if only another depot may serve it.
+    /// Rejects an issue of `lines` to `household` of `card` if its home or a hold forbids that.
     pub(in crate::rules) fn check_collection(
         &self,
         card: CardNumber,
@@ -77,7 +78,8 @@ impl Executor<'_> {
             Some(self.create_depot_notice(depot)?.date.min(self.add_set_back(depot, lifting.date)))
         };
         let holds = self.list_holds(household.first_card.unwrap_or(card)).into_iter();
-        let held_dates = holds.filter(|&(depot, _)| depot != self.depot).filter_map(|(depot, hold)| {
+        // The awaited depot waits too: its own scan may be queued before a handover to persons who have joined since.
+        let held_dates = holds.filter_map(|(depot, hold)| {
             let date = self.add_set_back(depot, hold.notice.date);
             Some((depot, if is_home_only { date } else { date.min(find_lifting(depot)?) }))
         });

@@ -146,7 +146,7 @@ impl Executor<'_> {
     /// collected before, and the goods were then meant for the rest.
     fn rebalance_shares(&mut self, shares: &mut BTreeMap<CardNumber, u64>, collection: &Collection) {
         let remainders = Vec::from_iter(shares.keys().map(|&card| {
-            let holder = self.find_former_holder(card);
+            let holder = self.find_former_holder(card).filter(|(_, household)| household.is_registered());
             holder.and_then(|(_, household)| self.find_remaining(card, &household, collection)).unwrap_or(0)
         }));
         let mut pairs = Vec::from_iter(shares.values_mut().zip(remainders));
