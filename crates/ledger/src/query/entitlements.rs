@@ -1,7 +1,5 @@
 //! What the households of each depot may still collect, summed over the whole register.
 
-use std::collections::BTreeMap;
-
 use slotledger_crypto::NodeIndex;
 
 use crate::{
@@ -21,13 +19,27 @@ pub struct Entitlement {
 }
 
 /// The result of [`Ledger::sum_entitlements`].
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Entitlements {
-    /// The item's allowance for a household of size 1, and whether it is the same for any size.
-    rations: BTreeMap<ItemIndex, (u64, bool)>,
-    /// By depot, the registered households and their persons.
-    populations: BTreeMap<Option<NodeIndex>, (u64, u64)>,
-    sums: BTreeMap<(Option<NodeIndex>, ItemIndex), Sums>,
+    /// By item; `None` for one without a limit.
+    rations: Vec<Option<Ration>>,
+    /// By [`get_depot_slot`], the registered households and their persons.
+    populations: Vec<(u64, u64)>,
+}
+
+#[derive(Debug)]
+struct Ration {
+    limit: u64,
+    is_per_household: bool,
+    /// By [`get_depot_slot`].
+    sums: Vec<Sums>,
+    /// The last household whose allowance is in `sums`.
+    last_card: Option<CardNumber>,
+}
+
+/// Slot 0 is for the households that belong to no depot.
+fn get_depot_slot(depot: Option<NodeIndex>) -> usize {
+    depot.map_or(0, |depot| usize::from(depot) + 1)
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,11 +52,11 @@ struct Sums {
 impl Entitlements {
     /// Returns the entitlement at `depot`, or without one that of the households that belong to no depot.
     pub fn get_entitlement(&self, depot: Option<NodeIndex>, item: ItemIndex) -> Entitlement {
-        let Some(&(ration, is_per_household)) = self.rations.get(&item) else { return Entitlement::default() };
-        let (household_count, person_count) = self.populations.get(&depot).copied().unwrap_or_default();
-        let Sums { unregistered_limit, used, collected } = self.sums.get(&(depot, item)).copied().unwrap_or_default();
-        let share_count = if is_per_household { household_count } else { person_count };
-        let limit = ration.saturating_mul(share_count).saturating_add(unregistered_limit);
+        let Some(Some(ration)) = self.rations.get(usize::from(item)) else { return Entitlement::default() };
+        let (household_count, person_count) = self.populations[get_depot_slot(depot)];
+        let Sums { unregistered_limit, used, collected } = ration.sums[get_depot_slot(depot)];
+        let share_count = if ration.is_per_household { household_count } else { person_count };
+        let limit = ration.limit.saturating_mul(share_count).saturating_add(unregistered_limit);
         Entitlement { limit, uncollected: limit.saturating_sub(used), collected }
     }
 }
@@ -55,48 +67,49 @@ impl Ledger {
     /// A household belongs to its home depot, or else to that of its last collection, if that depot is active. An
     /// unregistered card is expected to collect only the items that it has collected before.
     pub fn sum_entitlements(&self, first_date: Date) -> Entitlements {
-        let (executor, items) = (self.create_executor(), (0..).zip(&self.catalog().items));
-        let rations =
-            items.filter_map(|(index, item)| Some((index, (item.household_limit?, item.is_limit_per_household))));
-        let mut result = Entitlements { rations: rations.collect(), ..Entitlements::default() };
-        let Entitlements { rations, populations, sums } = &mut result;
-        if rations.is_empty() {
-            return result;
-        }
-        let mut items = Vec::new();
-        for (card, record) in self.state.scan::<CardRecord>(0..=CardNumber::MAX) {
+        let (executor, slot_count) = (self.create_executor(), self.committee().node_count() + 1);
+        let mut rations = Vec::from_iter(self.catalog().items.iter().map(|item| {
+            let (limit, is_per_household) = (item.household_limit?, item.is_limit_per_household);
+            Some(Ration { limit, is_per_household, sums: vec![Sums::default(); slot_count], last_card: None })
+        }));
+        let limited_items =
+            Vec::from_iter((0..).zip(&rations).filter_map(|(item, ration)| ration.as_ref().and(Some(item))));
+        let mut populations = vec![(0, 0); slot_count];
+        for (card, record) in
+            self.state.scan::<CardRecord>(0..=CardNumber::MAX).take_while(|_| !limited_items.is_empty())
+        {
             let Some(household) = executor.read_household(record) else { continue };
-            items.clear();
-            for usage in household.usages.iter().filter(|it| it.quantity > 0 && rations.contains_key(&it.item)) {
-                items.push(usage.item);
-                if self.state.settings.correct_date(usage) >= first_date {
-                    let Sums { collected, .. } = sums.entry((Some(usage.collection.depot), usage.item)).or_default();
-                    *collected = collected.saturating_add(usage.quantity);
-                }
+            let usages = household.usages.iter().filter(|usage| usage.quantity > 0);
+            for usage in usages.clone().filter(|usage| self.state.settings.correct_date(usage) >= first_date) {
+                let Some(Some(ration)) = rations.get_mut(usize::from(usage.item)) else { continue };
+                let collected = &mut ration.sums[get_depot_slot(Some(usage.collection.depot))].collected;
+                *collected = collected.saturating_add(usage.quantity);
             }
             if household.get_size() == 0 || executor.check_registered(card, Some(&household)).is_err() {
                 continue;
             }
-            let depot = self.find_serving_depot(&household);
+            let slot = get_depot_slot(self.find_serving_depot(&household));
             if household.is_registered() {
-                let (household_count, person_count) = populations.entry(depot).or_default();
+                let (household_count, person_count) = &mut populations[slot];
                 *household_count += 1;
                 *person_count += u64::from(household.get_size());
-                // Persons who have joined it may have brought collections of any item.
-                items.extend(household.first_card.iter().flat_map(|_| rations.keys()));
             }
-            items.sort_unstable();
-            items.dedup();
-            for (item, allowance) in items.iter().filter_map(|&it| Some((it, executor.get_allowance(&household, it)?)))
-            {
-                let Sums { unregistered_limit, used, .. } = sums.entry((depot, item)).or_default();
-                *used = used.saturating_add(allowance.used.min(allowance.limit));
-                if !household.is_registered() {
-                    *unregistered_limit = unregistered_limit.saturating_add(allowance.limit);
+            // Persons who have joined it may have brought collections of any item.
+            let carried_items = household.first_card.filter(|_| household.is_registered()).map(|_| &limited_items);
+            for item in usages.map(|usage| usage.item).chain(carried_items.into_iter().flatten().copied()) {
+                if let Some(Some(ration)) = rations.get_mut(usize::from(item))
+                    && ration.last_card.replace(card) != Some(card)
+                    && let Some(allowance) = executor.get_allowance(&household, item)
+                {
+                    let Sums { unregistered_limit, used, .. } = &mut ration.sums[slot];
+                    *used = used.saturating_add(allowance.used.min(allowance.limit));
+                    if !household.is_registered() {
+                        *unregistered_limit = unregistered_limit.saturating_add(allowance.limit);
+                    }
                 }
             }
         }
-        result
+        Entitlements { rations, populations }
     }
 
     fn find_serving_depot(&self, household: &Household) -> Option<NodeIndex> {
