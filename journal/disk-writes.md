@@ -14,8 +14,10 @@ That makes more blocks than visits at opening hours do: about 43,000 a day with 
 | Before | 4.85 GB | 2.53 GB |
 | With the three changes below | 1.47 GB | 1.13 GB |
 | The same, mounted with `lazytime` | 1.28 GB | 1.11 GB |
+| With the changes, 150 nodes and 25,000 blocks a day | 1.29 GB | 0.70 GB |
 
 A first run of the new build gave 2.73 GB. It ended while the new write-ahead log was still growing, so that each sync also committed the journal. The script now waits for that.
+With 150 nodes the log grows more slowly, so that row may still include some of it.
 
 ## Changes
 
