@@ -72,7 +72,7 @@ for the wrong frame was left out: a depot that sends two versions of its chunk h
 
 ## Not built
 
-The gains in this list are computed.
+The gains in this list are computed. [round-budget.md](round-budget.md) has what became of them.
 
 - **A commit from the overheard votes**, about 0.25 s. Depots would store different certificates, so their segments would not add up. The
   stored certificate must first be replaceable by the leader's.

@@ -456,11 +456,10 @@ fn every_template_has_a_test() {
     assert_eq!(names, NAMES);
 }
 
-/// Without parity, the owners' aggregates or contention windows, the 97th percentile is at least 7.9 s. Wrong parity may
-/// cost one round. The percentile varies by seed far less than the 99th.
+/// The 97th percentile is about 6.9 s, and varies by seed far less than the 99th. Wrong parity may cost one round.
 #[test]
 fn rounds_are_short_on_a_clean_channel_and_survive_wrong_parity() {
-    for (strategy, max_p97_s) in [(None, 7.8), (Some(Strategy::FalseParity), 9.5)] {
+    for (strategy, max_p97_s) in [(None, 7.3), (Some(Strategy::FalseParity), 9.5)] {
         let (mut scenario, _) = load_template("counter_silent").generate(SEED).unwrap();
         scenario.faults.retain(|_| strategy.is_some());
         strategy.into_iter().for_each(|strategy| set_strategy(&mut scenario, strategy));
