@@ -64,3 +64,5 @@ Together, `counter_capacity` has a median p99 of 20.4 s on the untuned seeds 810
 420 entries/s pass and 500 do not, against the model's 700. The budget then ends at about 3,300 entries per round of 7.2 s. More needs the
 relays' parity, a larger limit on a block's stored bytes (E2), and a faster service of laggards. At a sudden 700 entries/s, busy depots accept
 entries before the fair share is known, and those wait for up to 76 s.
+
+[capacity.md](capacity.md) continues from here.

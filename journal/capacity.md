@@ -1,0 +1,73 @@
+# Capacity and overload
+
+**Problem.** 420 entries/s passed and 500 did not, and under overload an accepted entry waited for up to 76 s. At 420 entries/s a round took 7.2 s for
+6,300 bytes of rows. The chunks took 1,660 ms of it. Forwarding them to the leader took 940 ms, and the proposal another 950 ms, both for the same losses.
+
+## Roofline
+
+An entry takes 2.14 bytes, of which 1.3 are its visit's random card number. Lent time carries 5,320 bytes/s, a frame of 86 bytes adds 19%, and a receiver
+gets 70%. So a byte takes at least 0.32 ms, and the channel at most **1,460 entries/s**, with endless rounds.
+
+p99 is three rounds and about 1.5 s, so 30 s allow a round of 9.5 s. At that load nearly every depot has a batch and must vote: the votes, the plans and the
+batches' own frame headers take 3.2 s. That leaves **970 entries/s**. We reach about 730, at 0.40 ms per byte.
+
+| Milliseconds per round at 700 entries/s, seed 62001 | |
+|---|---|
+| Chunks | 2,665 |
+| Relays' parity | 1,791 |
+| Votes | 1,349 |
+| Owner windows, which carry a fifth of the parity | 1,252 |
+| Both plans | 520 |
+| Proposal | 316 |
+| Idle | 293 |
+| Statuses, aggregates, summaries | 240 |
+| Round | 8,428 |
+
+## Parity for large blocks
+
+Relays and owners send combinations of all the chunks that they have heard, and every node solves for those that it lacks. The result goes into the overheard
+chunks of rule D11, so the proposal, its checksum and its repair are unchanged. A node that fails needs a third of the proposal, so the parity has a margin of
+3.7 deviations. About one round in 45 had such a node.
+
+The code is that of small blocks, with symbols of 4 to 43 bytes and one bit per chunk. It has about 270 unknowns. Row by row, they would take some 21 million field
+multiplications per node and round, so the elimination tabulates each pivot's 32 nibble products and then only XORs.
+
+| Change, one run each, 120 to 140 s of load | Result |
+|---|---|
+| Before | p99 26.4 s at 420 entries/s |
+| Parity, a budget of 14,000 bytes | p99 20.0 s at 500 entries/s. At 700 it collapsed. |
+| The leader no longer trims a coded block as if it had to send it whole; owners vote in their own windows; a wider margin for the proposal's few symbols; 16,000 bytes; admission as in the first row below | p99 28.2 s at 700 entries/s |
+
+| Rejected on paper | Why |
+|---|---|
+| Parity by byte columns, without padding | The worst column costs as much as the padding. |
+| Chunks of 163 bytes | They save 150 ms of headers, and their variance adds 80 ms of parity. |
+| A margin of 2.5 deviations, with repairs by parity | It saves 240 ms, and costs a repair and a confirmation in most rounds. |
+
+**A bug on the way.** A node that found the parity inconsistent stopped relaying. The leader then never had enough to decode, saw no inconsistency, and tried parity
+again in every round. Now a leader also counts an undecoded block as a failure, which covers silent relays.
+
+## Admission
+
+The longest wait of an accepted entry, when the load sets in on an idle ledger. The first two blocks then have an untrained row model, and hold half as many entries. One run each.
+
+| Change | 900/s | 1,500/s | 4,000/s |
+|---|---|---|---|
+| The limit counts only the queue behind the granted batch. The stated share falls with the backlog, to a quarter. | | 61 s | |
+| That share does not rise while a backlog lasts, and every depot obeys it under a large block. The leader forecasts it from the requests' rates. A queue may grow by a quarter per block, not double. | 37.8 s | 45.9 s | 47.9 s |
+| A lost request is estimated from the mean bytes. The request rate needs 12 rounds to rise, which were 100 s here. | | 41.8 s | 55.0 s |
+| The last batch counts in that estimate, and the first allowance grows with the block | | 44.1 s | |
+
+A busy depot's backlog drains last under max-min fairness, so the others must make room for it. That has a price, because a refused entry waits at its client.
+
+- A sudden 700 entries/s now has a few depots refused for a minute. Short runs had p99 37 to 43 s from submission, against 28 s with the first row alone.
+- With 49 spammers at 300 entries/s, p99 from submission rose from 27.6 to 46.1 s, and the longest accepted wait fell from 30.4 to 27.5 s.
+
+## What stands in the way
+
+- **A sudden, far larger load.** A depot learns of an overload only from the next grants. Until then each may accept 150 entries, which together fill four blocks. A limit that is
+  safe for any jump would be about 70, which a single busy depot exceeds in one round.
+- **Faults at such a load.** At 600 entries/s, the longest accepted wait was 62 s under `false_parity`, and 112 to 122 s when 49 nodes crashed or spammed, or 10 sent false chunks. Those runs
+  predate the fix of the bug above. Each such event lowers the capacity below the load, and one lost round adds 9 s to a wait of 27 s. At 300 entries/s, the crash of 49 nodes gave 43.0 s, and 46.8 s before.
+- **One hostile node** can still switch parity off for 5 minutes, and manifests too, which leaves the earlier capacity. A wrong chunk spoils the parity of every relay that hears it, and only its leader can check its MAC.
+- **One depot** gets at most about 700 entries per block, since a larger request counts as spam.
