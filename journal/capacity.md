@@ -63,6 +63,23 @@ A busy depot's backlog drains last under max-min fairness, so the others must ma
 - A sudden 700 entries/s now has a few depots refused for a minute. Short runs had p99 37 to 43 s from submission, against 28 s with the first row alone.
 - With 49 spammers at 300 entries/s, p99 from submission rose from 27.6 to 46.1 s, and the longest accepted wait fell from 30.4 to 27.5 s.
 
+## On other seeds
+
+`counter_capacity` with 340 s of load, stand-in signatures, seeds 91001 and 91002. A wait counts from the submission, so it includes refusals.
+
+| Entries/s | p99 s | Longest wait from acceptance s |
+|---|---|---|
+| 300, first seed | 15.3 | 19.0 |
+| 600 | 23.6, 23.5 | 29.1, 32.6 |
+| 650 | **collapsed**, 26.5 | **103.1**, 33.2 |
+| 700 | **41.4, 48.2**; from acceptance 29.2, 29.5 | 36.3, 40.9 |
+
+With the first seed and 180 s of load, `burst_zipf` at 300 entries/s has p99 19.5 s. `hot_depot` with 150 entries/s for 140 s commits 93 per second, against 80 before, and refuses the rest.
+
+**The collapse** had no fault. An honest depot refused to vote on a block with its own batch, and did not confirm it. The amendment doubled the backlog, a complaint ended the term,
+and nodes then failed on the new leader's first manifest. Parity was off for the rest of the load, which left about 440 entries/s. The cause of the refusal is not established. The likeliest is a false match of the batch's
+16-bit MAC: the leader tries it on every partial concatenation and on up to four lengths of each recovered chunk, some 400 times per round. Stating the batch's length in its first chunk would leave one try.
+
 ## What stands in the way
 
 - **A sudden, far larger load.** A depot learns of an overload only from the next grants. Until then each may accept 150 entries, which together fill four blocks. A limit that is
@@ -70,4 +87,4 @@ A busy depot's backlog drains last under max-min fairness, so the others must ma
 - **Faults at such a load.** At 600 entries/s, the longest accepted wait was 62 s under `false_parity`, and 112 to 122 s when 49 nodes crashed or spammed, or 10 sent false chunks. Those runs
   predate the fix of the bug above. Each such event lowers the capacity below the load, and one lost round adds 9 s to a wait of 27 s. At 300 entries/s, the crash of 49 nodes gave 43.0 s, and 46.8 s before.
 - **One hostile node** can still switch parity off for 5 minutes, and manifests too, which leaves the earlier capacity. A wrong chunk spoils the parity of every relay that hears it, and only its leader can check its MAC.
-- **One depot** gets at most about 700 entries per block, since a larger request counts as spam.
+- **One depot** gets at most about 1,500 bytes per block, since a larger request counts as spam.

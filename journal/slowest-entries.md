@@ -38,6 +38,9 @@ An earlier attempt at A5 broke catch-up, because depots stored different certifi
 certificate with the leader's, in the transaction of its next vote. It keeps its own only if it crashes in between. The rule puts nothing on air, and gives a
 hostile leader nothing new, since it could always show a certificate to a few depots alone. A false aggregate wastes one signature check.
 
+With the shorter polls of rules D12 and G4, the full scenarios on the seeds 91001 to 91003 have a median p99 of 7.30 s on `coordinated` (worst 7.35), and of 7.78 s on
+`counter_silent` (worst 8.14).
+
 ## What failed
 
 - **Two stages of contention, with parity as the acknowledgement.** A Monte Carlo model promised 0.34 s. With 10 + 8, 14 + 10 and 18 + 14 windows the plain
