@@ -151,6 +151,20 @@ fn a_waiting_scan_cannot_spend_the_share_of_persons_who_have_come_back() {
 }
 
 #[test]
+fn persons_who_have_joined_and_left_since_bear_no_part_of_a_handover() {
+    let mut fixture = create_fixture("home_depot");
+    fixture.apply_operation(json!({"update": {"set_registration": {"is_enabled": true}}}));
+    fixture.assert_applied(3, json!({"kind": "register", "household": 7, "size": 2}));
+    let entry = fixture.accept_offline(0, create_issue(CARD, 100));
+    fixture.update_household(json!({"home_depot": OTHER_DEPOT}));
+    let merge = json!({"kind": "merge_household", "household": 7, "new_card": CARD, "size": 1});
+    let sequence = fixture.assert_applied(OTHER_DEPOT, merge);
+    fixture.assert_applied(OTHER_DEPOT, crate::fixture::create_reverse(sequence));
+    fixture.commit_at_home(&entry);
+    assert_eq!([CARD, 7].map(|card| fixture.get_rice_allowance(card).remaining), [0, 100]);
+}
+
+#[test]
 fn an_overdraw_is_marked_and_counts_against_the_next_period_until_it_is_reversed() {
     let mut fixture = create_fixture("any_depot");
     let entry = fixture.accept_offline(0, create_issue(CARD, 100));

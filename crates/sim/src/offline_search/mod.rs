@@ -565,7 +565,7 @@ fn resent_withdrawal_reverses_no_later_issue() {
 #[test]
 #[should_panic(expected = "known bug: handover_after_a_chain_of_unseen_merges_is_no_overdraw")]
 fn handover_after_a_chain_of_unseen_merges_is_no_overdraw() {
-    let result = std::panic::catch_unwind(|| World::new(&create_genesis(), 91285).run_history());
+    let result = std::panic::catch_unwind(|| World::new(&create_genesis(), 95560).run_history());
     let is_false_report = result.is_err_and(|error| error.downcast::<String>().unwrap().starts_with("false report"));
     assert!(!is_false_report, "known bug: handover_after_a_chain_of_unseen_merges_is_no_overdraw");
 }

@@ -109,6 +109,8 @@ impl Executor<'_> {
             let is_unseen =
                 change.height > collection.base_height.into() && self.get_change_date(&change) < collection.period.end;
             let Some(departure) = change.departure.filter(|_| is_unseen) else { continue };
+            // Persons who have joined since had no part in the handover, so they take none back.
+            moved_quantities.insert(id, 0);
             let Some(share) = shares.get_mut(&departure.source) else { continue };
             if is_per_household {
                 // The ration counts in full for every household that has one of the persons.
@@ -205,7 +207,11 @@ impl Executor<'_> {
     ) -> Option<u64> {
         let hold = self.transaction.get::<HouseholdHold>((first_card, self.depot));
         let unseen_hold = hold.filter(|hold| hold.notice.height > collection.base_height);
-        let mut size = i64::from(household.get_size()) + unseen_hold.map_or(0, |hold| hold.removed_count.into());
+        // An undoing leaves its new card unregistered, which otherwise means one person.
+        let last_departure = self.iter_changes(first_card).last().and_then(|(_, change, _)| change.departure);
+        let is_emptied = last_departure.is_some_and(|it| (it.source, it.remaining_size) == (first_card, 0));
+        let present_size = if is_emptied && !household.is_registered() { 0 } else { household.get_size() };
+        let mut size = i64::from(present_size) + unseen_hold.map_or(0, |hold| hold.removed_count.into());
         for (_, change, _) in self.iter_changes(first_card) {
             if self.get_change_date(&change) >= collection.period.end {
                 size += i64::from(change.size) * if change.target == first_card { -1 } else { 1 };
