@@ -90,6 +90,30 @@ Three seeds each, without and with the changes up to the laggards' 2,400 bytes. 
 Seed 61013 left three depots with wrong clocks uncommitted. That was no fault of the nodes. Three hostile depots had reported no date, so 5 of 11 did not
 confirm it, and the three asked for today's date, as they must. The simulated clerk never answered. It now states the true date.
 
+## Untuned seeds
+
+Seeds from 91001, shortly before the last changes of radio format 4.
+
+| Scenario | Runs that miss | Median p99 (side valley) | Longest wait | Median lag |
+|---|---|---|---|---|
+| `mass_crash_valley_common` | 4 of 20 | 31.9 | 49.5 | 50 |
+| `mass_crash_valley` | 0 of 5 | 22.1 | 31 | 60 |
+| `mass_crash_common` | 0 of 5 | 21.6 | 35 | 32 |
+| `rolling_outage` | 0 of 5 | 15.7 | 33 | 38 |
+| `counter_valley` | 0 of 5 | 10.4 | 13 | |
+| `ridge` | 2 of 10 | 19.1 (20.5) | 79 | |
+| Two side valleys | 2 of 5 | 28.0 (29.2) | 46 | |
+| `ridge` with 49 silent nodes | 0 of 3 | 27.7 (27.5) | 32 | |
+| `ridge_hilltops` | 0 of 3 | 8.9 (9.3) | 13 | |
+| `ridge_hostile` | 0 of 3 | 25.0 (22.2) | 30 | |
+
+So the 0 of 10 on the tuning seeds of `mass_crash_valley_common` was too good. The misses on ridges have 2 to 21 late entries, of one to three depots in a corner or a side valley, and were not traced.
+
+At 40 entries/s, one node that was off for 90 s caught up in 42 and 46 s, after 10 minutes in 149 and 156 s, and after an hour in 773 s. The other depots' p99 was 10.2 to 11.7 s.
+
+The case with rotations had late entries in 4 of 14 runs, with waits of 47, 49, 83 and 86 s. In the two long ones, up to 4 s of service had used most of a lease of 8 s. A node then
+started a trial over the running leader, probably because it had missed the certificate, and the two polls collided.
+
 ## What stands in the way
 
 - **Common loss in a valley.** A round takes 5 to 7 s: 2 s of votes, 1 s of proposal and three passes for batches, of which each pays 0.45 s for its plan.

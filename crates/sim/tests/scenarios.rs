@@ -291,12 +291,11 @@ fn babble_periodic_meets_the_deadline() {
     check_accepted_deadline("babble_periodic", "late entries under attack");
 }
 
-/// With this seed, 14 successive frames of one depot reach nobody; see `journal/bug-consecutive-losses.md`.
+/// A depot can lose many frames in a row; see `journal/bug-consecutive-losses.md`.
 #[test]
-#[should_panic(expected = "known bug: late entries after consecutive losses")]
 fn common_loss_meets_the_deadline() {
     let wait_s = measure_figures("common_loss", SEED).accepted_max_s;
-    assert!(wait_s <= DEADLINE_S, "known bug: late entries after consecutive losses: {wait_s} s with seed {SEED}");
+    assert!(wait_s <= DEADLINE_S, "an entry waited for {wait_s} s with seed {SEED}");
 }
 
 /// Returns the longest wait of an accepted entry, if `rate_per_s` sets in on an idle ledger and lasts for `load_s`.
