@@ -55,11 +55,11 @@ def run_cluster(arguments: argparse.Namespace, directory: Path) -> Iterator[list
             process.terminate()
 
 
-def send_request(node: dict[str, Any], path: str, body: dict[str, Any] | None = None) -> Any:
+def send_request(node: dict[str, Any], path: str, body: dict[str, Any] | None = None) -> dict[str, Any]:
     headers = {"Authorization": f"Bearer {node['token']}", "Content-Type": "application/json"}
     request = urllib.request.Request(node["url"] + path, json.dumps(body).encode() if body else None, headers)
     with urllib.request.urlopen(request) as response:
-        return json.load(response)
+        return dict(json.load(response))
 
 
 def submit_entries(nodes: list[dict[str, Any]], arguments: argparse.Namespace, duration_s: float) -> None:

@@ -103,10 +103,10 @@ fn exported_entries_include_rejections_and_each_line_of_a_basket() {
     };
     for_each_entry_chunk(&create_history().0, Some(parse_month("2025-02")), Some(1), push_rows).unwrap();
     let expected_rows = [
-        "2025-02-03,4,0,1,1,applied,confirm,rice,96,kg,,0,,,,1,missing,,,,,,,,depot 1,rice,,,,,",
-        "2025-02-03,5,0,1,2,applied,basket,rice,20,kg,17,,,,,,,,,,,,,,depot 1,rice,,,,,",
-        "2025-02-03,5,0,1,2,applied,basket,oil,500,ml,17,,,,,,,,,,,,,,depot 1,oil,,,,,",
-        "2025-02-03,6,0,1,3,rejected,issue,rice,31,kg,17,,,,,,,,,,,,,,depot 1,rice,,,,,",
+        "2025-02-03,4,0,1,1,applied,confirm,rice,96,kg,,0,,,,1,missing,,,,,,,,depot 1,rice,,,,,,",
+        "2025-02-03,5,0,1,2,applied,basket,rice,20,kg,17,,,,,,,,,,,,,,depot 1,rice,,,,,,",
+        "2025-02-03,5,0,1,2,applied,basket,oil,500,ml,17,,,,,,,,,,,,,,depot 1,oil,,,,,,",
+        "2025-02-03,6,0,1,3,rejected,issue,rice,31,kg,17,,,,,,,,,,,,,,depot 1,rice,,,,,,",
     ];
     assert_eq!((rows.len(), format_rows(EntryRow::COLUMNS, &rows[..4])), (8, expected_rows.map(String::from).into()));
 }
