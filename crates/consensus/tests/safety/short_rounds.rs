@@ -134,6 +134,39 @@ fn a_continuation_follows_only_a_poll_and_only_collects() {
     assert_eq!(send_continuation(&mut script, 11, create_sections()), None);
 }
 
+/// Starts the leader's signed plan after a poll. With `is_forged`, a member sends a continuation between two of its
+/// symbols, where it collides with none. Returns whether the target adopts the signed plan.
+fn deliver_signed_plan_after_poll(is_forged: bool) -> bool {
+    let mut script = Script::new();
+    let lease = script.ensure_lease();
+    let object = encode(&Proposal { height: 2, lease: Lease { end: lease.end - 1, ..lease }, motion: Motion::Renew });
+    assert!(poll_inline(&mut script, InlineProposal::new(&object, 40, None), compute_object_id(&object)));
+    let (time, ledger) = (GridTime::of_slot(script.host.get_time().slot() + 1) + 20_000, script.get_ledger());
+    let (start, sections) = (ShortTime::round_up(time), vec![Section::Pause(500)]);
+    let plan = Plan { leader: LEADER, node_count: 4, start, height: ledger.height(), sections, ..Plan::default() };
+    let signature = script.sign_message(LEADER, &get_plan_message(&ledger.chain_id(), &plan, start.expand_near(time)));
+    let object = Encoder::new(ObjectKind::Plan, &encode(&SignedPlan { plan: plan.clone(), signature }), 40).unwrap();
+    script.host.deliver_frame_at(time, &Frame::Symbol(object.encode_symbol(0)));
+    if is_forged {
+        send_continuation(&mut script, 1, vec![Section::Contention(2)]);
+    }
+    for index in 1..object.get_source_count() as u16 {
+        script.host.deliver_frame(&Frame::Symbol(object.encode_symbol(index)));
+    }
+    script.host.node.schedule().is_some_and(|schedule| schedule.plan == plan)
+}
+
+#[test]
+fn a_signed_plan_may_follow_a_poll() {
+    assert!(deliver_signed_plan_after_poll(false));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a forged continuation displaces a signed plan")]
+fn a_signed_plan_replaces_a_forged_continuation() {
+    assert!(deliver_signed_plan_after_poll(true), "known bug: a forged continuation displaces a signed plan");
+}
+
 /// Runs a plan with contention windows and grants for `depots`. Returns the target's chunks.
 fn collect_chunks(script: &mut Script, depots: NodeSet) -> Vec<Vec<u8>> {
     let parent = get_hash_prefix(&script.get_ledger().block_hash());
