@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use slotledger_core_api::{BlockStore, Options, SetupError};
 use slotledger_crypto::Digest;
-use slotledger_ledger::{Block, BlockError, Certificate, CertifiedBlock, Execution, Ledger};
+use slotledger_ledger::{Block, BlockError, Certificate, CertifiedBlock, EncodedEntry, Execution, Ledger};
 use slotledger_row_codec::RowModel;
 
 use crate::wire::{Attestation, HashPrefix};
@@ -129,12 +129,33 @@ impl ChainView {
     }
 }
 
+/// A committed block in its stored form. Decoded, a block of short entries takes over ten times as much memory.
+#[derive(Clone)]
+struct RecentBlock {
+    bytes: Vec<u8>,
+    /// The part of each batch on which row models are trained.
+    training_batches: Vec<Vec<EncodedEntry>>,
+}
+
+impl RecentBlock {
+    fn new(certified: &CertifiedBlock) -> Self {
+        let batches = certified.block.batches.iter();
+        let training_batches =
+            batches.map(|batch| batch.entries.iter().take(MAX_TRAINING_ENTRIES_PER_BATCH).cloned().collect());
+        Self { bytes: certified.to_bytes(), training_batches: training_batches.collect() }
+    }
+
+    fn decode_block(&self) -> CertifiedBlock {
+        CertifiedBlock::from_bytes(&self.bytes).expect("bytes is the output of to_bytes")
+    }
+}
+
 /// A node's blocks.
 pub struct Chain {
     view: ChainView,
     /// The latest block whose attestation lacks a required vote.
     incomplete_block: Option<AttestedBlock>,
-    recent_blocks: VecDeque<CertifiedBlock>,
+    recent_blocks: VecDeque<RecentBlock>,
     store: Box<dyn BlockStore>,
     options: Options,
 }
@@ -151,6 +172,7 @@ impl Chain {
             .take(RECENT_BLOCK_COUNT)
             .take_while(|&height| !options.is_checkpoint_height(height))
             .map(|height| store.get_block(height).ok_or(SetupError::MissingRecentBlock(height)))
+            .map(|block| block.map(|block| RecentBlock::new(&block)))
             .collect::<Result<_, _>>()?;
         let view = ChainView { ledger, candidates: VecDeque::new(), tip: None, models: Vec::new() };
         let mut chain = Self { view, incomplete_block: None, recent_blocks, store, options };
@@ -180,12 +202,14 @@ impl Chain {
 
     /// Returns the committed block at `height`.
     pub fn get_block(&self, height: u64) -> Option<CertifiedBlock> {
-        self.borrow_block(height).map(Cow::into_owned)
+        let age = usize::try_from(self.height().checked_sub(height)?).ok()?;
+        self.recent_blocks.get(age).map(RecentBlock::decode_block).or_else(|| self.store.get_block(height))
     }
 
-    fn borrow_block(&self, height: u64) -> Option<Cow<'_, CertifiedBlock>> {
+    fn borrow_block(&self, height: u64) -> Option<Cow<'_, RecentBlock>> {
         let age = usize::try_from(self.height().checked_sub(height)?).ok()?;
-        self.recent_blocks.get(age).map(Cow::Borrowed).or_else(|| self.store.get_block(height).map(Cow::Owned))
+        let read_block = || self.store.get_block(height).map(|block| Cow::Owned(RecentBlock::new(&block)));
+        self.recent_blocks.get(age).map(Cow::Borrowed).or_else(read_block)
     }
 
     /// Keeps `candidate` for later votes and proposals that name it.
@@ -229,15 +253,18 @@ impl Chain {
         let Execution { block_hash, state_root, .. } = candidate.execution;
         let block = CertifiedBlock { block: candidate.block.clone(), block_hash, state_root, certificate };
         self.recent_blocks.truncate(RECENT_BLOCK_COUNT - 1);
-        self.recent_blocks.push_front(block.clone());
+        self.recent_blocks.push_front(RecentBlock::new(&block));
         self.update_models();
         block
     }
 
     /// Replaces the certificate of `candidate`, if that is the last committed block. Returns whether it has changed.
     pub fn replace_certificate(&mut self, candidate: &Candidate, certificate: Certificate) -> bool {
-        let block = self.recent_blocks.front_mut().filter(|block| block.block_hash == candidate.hash());
-        block.is_some_and(|block| std::mem::replace(&mut block.certificate, certificate) != certificate)
+        let is_last = self.view.ledger.block_hash() == candidate.hash();
+        self.recent_blocks.front_mut().filter(|_| is_last).is_some_and(|recent| {
+            let bytes = CertifiedBlock { certificate, ..recent.decode_block() }.to_bytes();
+            std::mem::replace(&mut recent.bytes, bytes) != recent.bytes
+        })
     }
 
     /// Skips to the verified state `ledger`.
@@ -278,9 +305,9 @@ impl Chain {
     fn train_model(&self, heights: Range<u64>) -> Arc<RowModel> {
         let (mut batches, mut entry_count) = (Vec::new(), 0);
         let blocks: Vec<_> = heights.map(|height| LazyCell::new(move || self.borrow_block(height))).collect();
-        for batch in blocks.iter().rev().filter_map(|block| block.as_ref()).flat_map(|block| &block.block.batches) {
-            let entries = &batch.entries[..batch.entries.len().min(MAX_TRAINING_ENTRIES_PER_BATCH)];
-            batches.push(entries);
+        for entries in blocks.iter().rev().filter_map(|block| block.as_ref()).flat_map(|block| &block.training_batches)
+        {
+            batches.push(&entries[..]);
             entry_count += entries.len();
             if entry_count >= MAX_TRAINING_ENTRIES {
                 break;
