@@ -101,10 +101,10 @@ export class ClusterNode {
     await waitUntil(async () => assert.equal((await this.sendRequest("status")).state, "ready"));
   }
 
-  /** Sends SIGKILL and waits until the node's port is closed. */
+  /** Sends SIGKILL and waits until the process is gone. Its port can close while it still holds its file locks. */
   async kill() {
     process.kill(this.pid, "SIGKILL");
-    await waitUntil(() => assert.rejects(fetch(this.url)));
+    await waitUntil(async () => assert.throws(() => process.kill(this.pid, 0)));
   }
 
   start() {
