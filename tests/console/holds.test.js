@@ -29,6 +29,7 @@ describeOnDevices("holds", 1, ({ node, openAs }) => {
     await clickButton(locateRow(supervisorPage, "Lots", "A1"), "Release");
     await submitDialog(supervisorPage);
     await row.getByRole("button", { name: "Hold" }).waitFor();
+    await verdict.filter({ hasText: "is now on hold" }).waitFor({ state: "detached" });
     await assertVerdict(counterPage, "clinic-1", "Hand over");
   });
 });
