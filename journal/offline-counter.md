@@ -51,3 +51,18 @@ a lifted policy, the acknowledged height, the tags, the overdraw's mark, the 14 
 | The awaited depot itself may go on serving | The search: its waiting scan spent the shares of merged persons whom it had then served offline | A hold binds every depot |
 | The monotonic clock can wait for the radio | The browser test: with a dead radio, nobody could state the date | It starts with the process |
 | A reversal's encoded target is its true one | The browser test: a search for the card stopped the node with a corrupt index | The index and its check both resolve the target |
+
+## What an independent test found
+
+Each was found by reading the code, and then reproduced on four node processes. The seeded search had missed them: its clocks are always
+right, its ration never changes, and no depot stays away for long.
+
+| Wrong guess | Wrong answer | Rule now |
+|---|---|---|
+| The hold on overdue entries protects every handover's date | A resent entry is new to the queue. While the ledger's date lagged, a handover of 2 April was booked on 26 March, and the household collected again in April, unreported | The resend is refused until the ledger has its date, or the depot's own date equals the ledger's |
+| A household keeps the charge of persons who have gone back | After a merge and its reversal that the depot had not seen, a ration per household was charged to both households | They take back what they brought, as with a ration per person |
+| The committed state shows which cards await a resend | An issue right behind a queued replacement or split applied | The state after the queue counts too |
+| Tickets only rise | They start again on a new disk, so a backup of the former one passed for complete | `node.offline` has the height too |
+| The date tells who held a card | A card that officers gave out again, at the same depot, charged the new household | The reassignment's height decides |
+| Today's limit and size apply to a past period | A lower ration in April made a handover of March an excess; a greater ration or size hid a true one | The state keeps replaced limits, and a hold keeps the changes of size |
+| A period's collections are still in the state | From 14 days after its end, an overdraw went unreported | Such a handover is marked as unchecked. Keeping the collections would let one silent depot grow the state without bound. |

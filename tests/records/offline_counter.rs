@@ -67,3 +67,79 @@ fn a_disk_that_is_rolled_back_within_an_outage_serves_nobody_until_the_handovers
     let rows = Vec::from_iter(exceptions.lines().filter(|row| row.contains(",offline_issue,")));
     assert!(matches!(rows[..], [row] if row.contains("suspended") && row.contains("2027-03-02")), "{exceptions}");
 }
+
+/// Starts a ledger under `home_depot` on 25 March, in which depot 0 has stock and is the home of card 1.
+fn start_deployment() -> Deployment {
+    // On the start date itself, a host clock that shows any earlier date would be a source.
+    let deployment = Deployment::start_with_register("2027-03-24", "register.csv", b"card,size,home_depot\n1,1,0\n");
+    deployment.set_today("2027-03-25");
+    deployment.submit_entry(0, CLERK, &format!("receive {ITEM} 100000 --occurred-on now"));
+    deployment.apply_operation("set-collection home_depot");
+    deployment.apply_operation("set-offline-counter true");
+    deployment
+}
+
+/// Hands card 1 a part of its ration on `date` while only depot 0 runs, and then stops that too.
+fn serve_offline(deployment: &mut Deployment, date: &str) {
+    (0..DEPOT_COUNT).for_each(|depot| deployment.stop_node(depot));
+    deployment.start_node(0);
+    for command_line in [&format!("date set {date} 09:00"), "offline-counter open"] {
+        wait_until(command_line, || deployment.run_command(0, SUPERVISOR, command_line).status.success().then_some(()));
+    }
+    expect_success(issue_offline(deployment, 1));
+    deployment.stop_node(0);
+}
+
+fn issue_whole_ration(deployment: &Deployment, card: u64) -> std::process::Output {
+    deployment.run_command(0, CLERK, &format!("submit issue {ITEM} 12000 --household {card}"))
+}
+
+#[test]
+fn a_queued_card_replacement_does_not_bypass_the_wait_for_resent_handovers() {
+    let mut deployment = start_deployment();
+    serve_offline(&mut deployment, "2027-03-26");
+    fs::remove_dir_all(deployment.get_path("0/data")).unwrap();
+    deployment.start_nodes();
+    deployment.set_today("2027-03-27");
+    // Without a quorum, the replacement stays in the queue.
+    (1..DEPOT_COUNT).for_each(|depot| deployment.stop_node(depot));
+    expect_success(deployment.run_command(0, SUPERVISOR, "submit replace-card --household 1 --new-card 2 --no-wait"));
+    let issue = format!("submit issue {ITEM} 12000 --household 2 --no-wait");
+    expect_failure(deployment.run_command(0, CLERK, &issue), "every device has resent");
+}
+
+#[test]
+fn a_backup_of_a_replaced_disk_requires_a_resend_despite_its_higher_ticket() {
+    let mut deployment = start_deployment();
+    for quantity in 1..=20 {
+        let receipt = format!("submit receive oil {quantity} --occurred-on now --no-wait");
+        expect_success(deployment.run_command(0, CLERK, &receipt));
+    }
+    deployment.submit_entry(0, CLERK, "receive oil 100 --occurred-on now");
+    deployment.stop_node(0);
+    let [data_directory, backup_directory] = ["0/data", "backup"].map(|name| deployment.get_path(name));
+    fs::rename(&data_directory, &backup_directory).unwrap();
+    deployment.start_nodes();
+    deployment.set_today("2027-03-26");
+    expect_success(deployment.run_command(0, SUPERVISOR, "offline-counter confirm-resent"));
+    serve_offline(&mut deployment, "2027-03-27");
+
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(&backup_directory, &data_directory).unwrap();
+    deployment.start_nodes();
+    deployment.set_today("2027-03-28");
+    expect_failure(issue_whole_ration(&deployment, 1), "every device has resent");
+}
+
+#[test]
+fn a_handover_is_resent_only_once_the_ledger_has_its_date() {
+    let mut deployment = start_deployment();
+    serve_offline(&mut deployment, "2027-04-02");
+    fs::remove_dir_all(deployment.get_path("0/data")).unwrap();
+    deployment.start_nodes();
+    expect_failure(deployment.run_command(0, CLERK, "offline-counter resend"), "the entry is dated 2027-04-02");
+    deployment.set_today("2027-04-03");
+    expect_success(deployment.run_command(0, CLERK, "offline-counter resend"));
+    expect_success(deployment.run_command(0, SUPERVISOR, "offline-counter confirm-resent"));
+    expect_failure(issue_whole_ration(&deployment, 1), "on 2 April");
+}

@@ -108,12 +108,22 @@ pub enum MovementKind {
     TargetShift,
     /// A marker: the stock lacked goods of an offline issue, and a count adjustment has added them.
     Shortage,
+    /// A marker: an offline issue committed after the collections of its period had expired, so an excess may be unmarked.
+    UncheckedAllowance,
 }
 
 impl MovementKind {
     /// Returns whether a movement of this kind only says something about its entry, and has quantity 0.
     pub fn is_marker(self) -> bool {
-        matches!(self, Self::OverAllowance | Self::BlockedCard | Self::RecalledLot | Self::TargetShift | Self::Shortage)
+        matches!(
+            self,
+            Self::OverAllowance
+                | Self::BlockedCard
+                | Self::RecalledLot
+                | Self::TargetShift
+                | Self::Shortage
+                | Self::UncheckedAllowance
+        )
     }
 }
 

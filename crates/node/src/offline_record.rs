@@ -32,6 +32,9 @@ struct Content {
     owner: Digest,
     /// The highest ticket that the depot has given out while it may have served offline.
     last_ticket: Ticket,
+    /// The height of the data directory at `last_ticket`. Tickets start again on a new one, so a backup of its
+    /// predecessor may have a higher ticket, but only a lower height.
+    height: u64,
     state: OfflineState,
 }
 
@@ -41,16 +44,16 @@ pub(crate) struct OfflineRecord {
 }
 
 impl OfflineRecord {
-    /// Reads the record, and requires a resend unless it shows that a data directory with `last_ticket` lacks nothing.
-    /// `is_copy` says whether the files beside the key were restored.
+    /// Reads the record, and requires a resend unless it shows that a data directory with `last_ticket` and `height`
+    /// lacks nothing. `is_copy` says whether the files beside the key were restored.
     pub fn open(
         secret_key_file: &Path,
         (public_key, chain_id): (&PublicKey, Digest),
-        last_ticket: Ticket,
+        (last_ticket, height): (Ticket, u64),
         is_copy: bool,
     ) -> Result<Self, OfflineRecordError> {
         let owner = blake3::Hasher::new().update(&public_key.to_bytes()).update(&chain_id).finalize().into();
-        let content = Content { version: FORMAT_VERSION, owner, last_ticket, state: OfflineState::default() };
+        let content = Content { version: FORMAT_VERSION, owner, last_ticket, height, state: OfflineState::default() };
         let mut record = Self { path: secret_key_file.with_extension("offline"), content };
         let stored = record.run_with_file(|file| {
             let mut bytes = [0; RECORD_BYTES];
@@ -58,7 +61,8 @@ impl OfflineRecord {
             File::open(path::absolute(&record.path)?.with_file_name(""))?.sync_all()?;
             Ok(decode_content(&bytes[..byte_count]))
         })?;
-        let trusted = stored.filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && !is_copy);
+        let trusted =
+            stored.filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && it.height <= height && !is_copy);
         record.content.state = OfflineState::restore(trusted.map(|it| (it.state, it.last_ticket)), last_ticket);
         if stored != Some(record.content) {
             record.write_content(record.content)?;
@@ -74,9 +78,9 @@ impl OfflineRecord {
         self.write_content(Content { state, ..self.content })
     }
 
-    /// Records `last_ticket`, whose submission is durable.
-    pub fn write_ticket(&mut self, last_ticket: Ticket) -> Result<(), OfflineRecordError> {
-        self.write_content(Content { last_ticket, ..self.content })
+    /// Records `last_ticket`, whose submission is durable, as are the blocks up to `height`.
+    pub fn write_ticket(&mut self, last_ticket: Ticket, height: u64) -> Result<(), OfflineRecordError> {
+        self.write_content(Content { last_ticket, height, ..self.content })
     }
 
     fn write_content(&mut self, content: Content) -> Result<(), OfflineRecordError> {

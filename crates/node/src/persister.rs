@@ -135,7 +135,10 @@ impl Persister {
         let last_ticket = batch.submissions.last().map(|last| last.ticket).filter(|_| self.may_serve_offline);
         let publish_batch = move || {
             count_sync.map_or(Ok(()), CountSync::sync_count)?;
-            last_ticket.map_or(Ok(()), |ticket| shared.offline_record.lock().write_ticket(ticket))?;
+            if let Some(ticket) = last_ticket {
+                let height = shared.view.borrow().ledger.height();
+                shared.offline_record.lock().write_ticket(ticket, height)?;
+            }
             shared.view.send_modify(|view| view.apply_batch(batch));
             Ok(())
         };

@@ -54,6 +54,9 @@ pub enum ClosedReason {
     /// The depot's date is before this one.
     #[error("the depot's date is before the ledger's, {0}; correct it")]
     DateBehind(Date),
+    /// A resent entry has the first date, and would commit under the second, which is the ledger's.
+    #[error("the entry is dated {0}, but the ledger's date is {1}; state today's date at the depots, and resend it")]
+    LedgerBehind(Date, Date),
     /// Other depots may serve its households after this date.
     #[error("the node has had no block for so long that the offline counter ended on {0}")]
     Expired(Date),

@@ -47,6 +47,7 @@ pub(super) fn describe_entry(entry: &PastEntry, movement: Option<&Movement>, goo
         | MovementKind::BlockedCard
         | MovementKind::RecalledLot
         | MovementKind::TargetShift
+        | MovementKind::UncheckedAllowance
         | MovementKind::Shortage => "an issue",
         MovementKind::LateIssue => "an issue on paper",
         MovementKind::TransferOut => "a shipment",

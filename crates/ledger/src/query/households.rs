@@ -171,7 +171,7 @@ impl Ledger {
         (view.size, view.home_depot) = (household.get_size(), household.get_home_depot());
         view.home_depot_name = view.home_depot.map(|depot| self.catalog().get_depot_name(depot));
         view.awaited_depots
-            .extend(executor.list_holds(household.first_card.unwrap_or(id)).iter().map(|(depot, _)| depot));
+            .extend(executor.iter_blocking_holds(household.first_card.unwrap_or(id)).map(|(depot, _)| depot));
         if view.size == 0 {
             let merged_into = executor.find_merge_target(&household);
             let status = if merged_into.is_some() { CardStatus::Merged } else { CardStatus::Suspended };

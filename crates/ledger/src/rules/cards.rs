@@ -98,6 +98,7 @@ impl Executor<'_> {
         if let Some(old_card) = self.get_withdrawal(card).filter(|_| self.has_version_3_rules()) {
             self.transaction
                 .put(card, &Reassignment { old_card, date: self.globals.date, epoch: self.settings.get_epoch() });
+            self.record_reassignment_height(card);
         }
     }
 

@@ -39,6 +39,7 @@ impl Executor<'_> {
         if !self.has_version_3_rules() {
             return;
         }
+        self.record_replaced_limit(index, new_item);
         self.record_horizon(index);
         let former_retention = Some(self.get_retention_start(index)..self.globals.date.add_days(CORRECTION_DAYS));
         self.transaction.put(index, &ItemHistory { former_retention, ..self.get_item_history(index) });

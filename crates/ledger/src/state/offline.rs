@@ -41,14 +41,41 @@ pub(crate) struct OfflineDepot {
 
 /// Identified by a household and a depot, which may still serve persons of that household from an older state. The
 /// depot's acknowledgement deletes it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct HouseholdHold {
     pub notice: Notice,
-    /// The number of persons by which officers have lowered the household's size meanwhile.
-    pub removed_count: u8,
+    /// Whether issues wait. They do not if officers have only raised the size.
+    pub is_blocking: bool,
+    /// Officers' changes of the household's size meanwhile.
+    pub size_changes: Vec<SizeChange>,
     /// The merge that is the only cause of the hold, and whose undoing thus ends it.
     pub merge_id: Option<ChangeId>,
 }
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SizeChange {
+    pub notice: Notice,
+    pub epoch: u32,
+    /// The new size minus the old one.
+    pub difference: i16,
+}
+
+/// The limits that officers have replaced of the item with this identifier, oldest first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReplacedLimits(pub Vec<ReplacedLimit>);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ReplacedLimit {
+    pub household_limit: Option<u64>,
+    pub is_limit_per_household: bool,
+    /// The date of the replacement.
+    pub date: Date,
+    pub epoch: u32,
+}
+
+/// The height of the [`super::Reassignment`] of the card with this identifier.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ReassignmentHeight(pub u32);
 
 /// Identified by the depot, the height and the household of a [`HouseholdHold`].
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,8 +11,8 @@ use super::{
     Decision, EmptiedLots, ExternalChanges, FormerActivity, HoldLink, HouseholdHold, ItemHistory, LastCounts, LastMove,
     LastRestart, LotHistory, LotHistoryStart, MergedHousehold, MovedCharges, NextChangeId, OfficerNames, OfflineDepot,
     OfflineSettings, Overdraws, PrecedingCount, ProvisionalChange, PublicationRecord, PublishedBody, ReadinessReport,
-    Reassignment, RecallDates, Record, RefundedRanges, ReplacementChange, ReplacementOrigin, SettingValue,
-    SettledChange, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
+    Reassignment, ReassignmentHeight, RecallDates, Record, RefundedRanges, ReplacedLimits, ReplacementChange,
+    ReplacementOrigin, SettingValue, SettledChange, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
 };
 use crate::{
     CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
@@ -128,6 +128,8 @@ define_tables! {
     BookedTags: (NodeIndex, (u32, u16)),
     Overdraws: CardNumber,
     MovedCharges: ChangeId,
+    ReplacedLimits: ItemIndex,
+    ReassignmentHeight: CardNumber,
 }
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.

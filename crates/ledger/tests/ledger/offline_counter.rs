@@ -204,3 +204,138 @@ fn a_tag_exempts_no_other_household_and_nothing_after_the_counter_is_disabled() 
     fixture.commit_at_home(&fixture.ledger.create_acknowledgement(HOME_DEPOT).unwrap());
     assert_eq!(fixture.commit_at_home(&entry).outcomes, [Outcome::Rejected(Rejection::OfflineCounterDisabled)]);
 }
+
+fn set_rice_limit(fixture: &mut Fixture, limit: u64) {
+    let item = Item { household_limit: Some(limit), ..fixture.ledger.catalog().items[0].clone() };
+    fixture.submit_operation(Operation::SetItem(item)).unwrap();
+}
+
+#[test]
+fn a_limit_that_is_lowered_after_a_handover_makes_it_no_overdraw() {
+    for change_day in [29, 30] {
+        let mut fixture = create_fixture("home_depot");
+        fixture.set_day(28);
+        let entry = fixture.accept_offline(28, create_issue(CARD, 100));
+        fixture.set_day(change_day);
+        set_rice_limit(&mut fixture, 30);
+        fixture.set_day(31);
+        assert_eq!(list_markers(&fixture.commit_at_home(&entry)), []);
+        assert_eq!(fixture.get_rice_allowance(CARD).remaining, 60);
+    }
+}
+
+#[test]
+fn a_greater_limit_or_size_covers_an_overdraw_only_within_its_period() {
+    let changes: [fn(&mut Fixture); 2] =
+        [|fixture| set_rice_limit(fixture, 100), |fixture| fixture.update_household(json!({"size": 4}))];
+    for apply_change in changes {
+        for (change_day, expected_markers, expected_remainder) in
+            [(29, vec![], 200), (30, vec![MovementKind::OverAllowance], 100)]
+        {
+            let mut fixture = create_fixture("any_depot");
+            fixture.set_day(28);
+            let entry = fixture.accept_offline(28, create_issue(CARD, 100));
+            fixture.assert_applied(OTHER_DEPOT, create_issue(CARD, 100));
+            fixture.set_day(change_day);
+            apply_change(&mut fixture);
+            fixture.set_day(31);
+            assert_eq!(list_markers(&fixture.commit_at_home(&entry)), expected_markers);
+            assert_eq!(fixture.get_rice_allowance(CARD).remaining, expected_remainder);
+        }
+    }
+}
+
+#[test]
+fn a_size_that_was_lowered_and_restored_hides_no_overdraw() {
+    let mut fixture = create_fixture("any_depot");
+    let entry = fixture.accept_offline(0, create_issue(CARD, 100));
+    fixture.update_household(json!({"size": 1}));
+    fixture.update_household(json!({"size": 2}));
+    fixture.assert_applied(OTHER_DEPOT, create_issue(CARD, 50));
+    assert_eq!(list_markers(&fixture.commit_at_home(&entry)), [MovementKind::OverAllowance]);
+}
+
+#[test]
+fn a_handover_that_commits_after_its_periods_collections_have_expired_is_marked() {
+    for (day_count, expected_marker) in [(43, MovementKind::OverAllowance), (44, MovementKind::UncheckedAllowance)] {
+        let mut fixture = create_fixture("any_depot");
+        let entry = fixture.accept_offline(0, create_issue(CARD, 100));
+        fixture.assert_applied(OTHER_DEPOT, create_issue(CARD, 100));
+        fixture.advance_days(day_count);
+        fixture.assert_applied(OTHER_DEPOT, create_issue(CARD, 100));
+        assert_eq!(list_markers(&fixture.commit_at_home(&entry)), [expected_marker]);
+    }
+}
+
+#[test]
+fn a_handover_is_charged_to_the_holder_whom_the_depot_knew_of_a_reassigned_card() {
+    const NEW_CARD: u64 = 7;
+    let mut fixture = create_fixture("home_depot");
+    fixture.assert_applied(HOME_DEPOT, json!({"kind": "replace_card", "household": CARD, "new_card": NEW_CARD}));
+    let entry = fixture.accept_offline(1, create_issue(NEW_CARD, 100));
+    fixture.submit_operation(Operation::RestoreCard { card: CARD.into() }).unwrap();
+    let registration = json!({"card": NEW_CARD, "size": 2, "home_depot": HOME_DEPOT});
+    fixture.apply_operation(json!({"update": {"register_households": registration}}));
+    fixture.set_day(2);
+    assert_eq!(list_markers(&fixture.commit_at_home(&entry)), []);
+    assert_eq!([CARD, NEW_CARD].map(|card| fixture.get_rice_allowance(card).remaining), [0, 100]);
+}
+
+#[test]
+fn a_merge_that_was_reversed_without_the_depots_knowledge_moves_no_part_of_a_handover() {
+    const OTHER_CARD: u64 = 7;
+    for (is_per_household, ration) in [(false, 100), (true, 50)] {
+        for [source, target] in [[CARD, OTHER_CARD], [OTHER_CARD, CARD]] {
+            let mut fixture = create_fixture("home_depot");
+            fixture.apply_operation(json!({"update": {"set_registration": {"is_enabled": true}}}));
+            let registration = json!({"card": OTHER_CARD, "size": 2, "home_depot": OTHER_DEPOT});
+            fixture.apply_operation(json!({"update": {"register_households": registration}}));
+            let item = Item { is_limit_per_household: is_per_household, ..fixture.ledger.catalog().items[0].clone() };
+            fixture.submit_operation(Operation::SetItem(item)).unwrap();
+            let entry = fixture.accept_offline(0, create_issue(CARD, ration));
+            // Only the target's home depot may merge.
+            fixture.update_household(json!({"home_depot": OTHER_DEPOT}));
+            let merge = json!({"kind": "merge_household", "household": source, "new_card": target, "size": 1});
+            let sequence = fixture.assert_applied(OTHER_DEPOT, merge);
+            fixture.assert_applied(OTHER_DEPOT, crate::fixture::create_reverse(sequence));
+            assert_eq!(list_markers(&fixture.commit_at_home(&entry)), []);
+            let remainders = [CARD, OTHER_CARD].map(|card| fixture.get_rice_allowance(card).remaining);
+            assert_eq!(remainders, [0, ration], "is_per_household {is_per_household}, source {source}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: the last collection has the date of the split")]
+fn the_last_collection_keeps_its_date_after_an_unseen_split() {
+    let mut fixture = create_fixture("home_depot");
+    fixture.apply_operation(json!({"update": {"set_registration": {"is_enabled": true}}}));
+    let entry = fixture.accept_offline(0, create_issue(CARD, 100));
+    fixture.set_day(1);
+    fixture
+        .assert_applied(OTHER_DEPOT, json!({"kind": "split_household", "household": CARD, "new_card": 7, "size": 1}));
+    assert_eq!(list_markers(&fixture.commit_at_home(&entry)), []);
+    let date = fixture.get_rice_allowance(CARD).last_collection.unwrap().date;
+    assert_eq!(date, fixture.get_date(0), "known bug: the last collection has the date of the split");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a merge ends the deduction of an overdraw")]
+fn an_overdraw_follows_a_household_that_merges() {
+    let mut fixture = create_fixture("any_depot");
+    fixture.apply_operation(json!({"update": {"set_registration": {"is_enabled": true}}}));
+    fixture.assert_applied(OTHER_DEPOT, json!({"kind": "register", "household": 7, "size": 1}));
+    let entry = fixture.accept_offline(0, create_issue(CARD, 100));
+    fixture.assert_applied(OTHER_DEPOT, create_issue(CARD, 30));
+    assert_eq!(list_markers(&fixture.commit_at_home(&entry)), [MovementKind::OverAllowance]);
+    fixture.assert_applied(OTHER_DEPOT, json!({"kind": "merge_household", "household": CARD, "new_card": 7}));
+    fixture.set_day(30);
+    assert_eq!(fixture.get_rice_allowance(7).remaining, 120, "known bug: a merge ends the deduction of an overdraw");
+}
+
+#[test]
+fn a_greater_size_delays_no_issue() {
+    let mut fixture = create_fixture("home_depot");
+    fixture.update_household(json!({"size": 3}));
+    fixture.assert_applied(HOME_DEPOT, create_issue(CARD, 150));
+}

@@ -328,6 +328,7 @@ fn is_shown(exception: ExceptionKind, movement: &Movement) -> bool {
 fn describe_markers<'a>(entry: &CommittedEntry, movement: &Movement) -> Vec<&'a str> {
     let texts = [
         (MovementKind::OverAllowance, "over the household's allowance"),
+        (MovementKind::UncheckedAllowance, "booked too late to check the allowance"),
         (MovementKind::BlockedCard, "the card was suspended or unregistered"),
         (MovementKind::RecalledLot, "the lot was recalled"),
         (MovementKind::Shortage, "the stock lacked these goods, and was raised"),

@@ -68,20 +68,30 @@ impl Replica {
         }
         // A count may have seen the goods since the first try.
         let request = EntryRequest { ignore_later_counts: false, ..draft.request.clone() };
-        counts::prepare_entry(context, &mut self.queue, &Draft { request, ..draft.clone() })
+        let entry = counts::prepare_entry(context, &mut self.queue, &Draft { request, ..draft.clone() })?;
+        // The entry is not overdue, so no hold keeps it for its date. Only the depot's own date can show that it was ahead.
+        let (ledger_date, own_date) =
+            (context.ledger.date(), self.calendar.get_own_date(context.ledger, context.clock));
+        let may_ledger_lag = own_date.is_none_or(|(date, _)| date != ledger_date);
+        match entry.get_occurred_on().filter(|&date| date > ledger_date && may_ledger_lag) {
+            Some(date) => Err(ClosedReason::LedgerBehind(date, ledger_date).into()),
+            None => Ok(entry),
+        }
     }
 
     /// Refuses an issue to a household of which a device may hold a handover that this disk lacks.
-    pub(super) fn check_resend_complete<S>(
-        &self,
+    pub(super) fn check_resend_complete<S: Store>(
+        &mut self,
         context: &Context<S>,
         request: &EntryRequest,
-    ) -> Result<(), ClosedReason> {
+    ) -> Result<(), AdmissionError<S::Error>> {
+        let Context { view, store, depot, ledger, .. } = *context;
         let is_issue = matches!(request.kind, EntryKind::Issue | EntryKind::Basket);
-        let is_refused = is_issue
-            && self.is_resend_awaited(context.view)
-            && request.household.is_some_and(|card| context.ledger.is_served_offline_by(card, context.depot));
-        if is_refused { Err(ClosedReason::AwaitsResend) } else { Ok(()) }
+        let Some(card) = request.household.filter(|_| is_issue && self.is_resend_awaited(view)) else { return Ok(()) };
+        // A queued replacement, split or merge may bring the persons to `card` before the issue executes.
+        let next_ledger = self.queue.get_preview(view, store).map_err(AdmissionError::Store)?.execute_entries();
+        let is_refused = [ledger, next_ledger].iter().any(|ledger| ledger.is_served_offline_by(card, depot));
+        if is_refused { Err(ClosedReason::AwaitsResend.into()) } else { Ok(()) }
     }
 }
 

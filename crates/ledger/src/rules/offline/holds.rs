@@ -9,7 +9,9 @@ use super::{CollectionPolicy, MAX_OFFLINE_DAYS};
 use crate::{
     CardNumber, Date, Line, Rejection,
     rules::Executor,
-    state::{ChangeId, HoldLink, Household, HouseholdHold, HouseholdStatus, MemberChange, Notice, OfflineDepot},
+    state::{
+        ChangeId, HoldLink, Household, HouseholdHold, HouseholdStatus, MemberChange, Notice, OfflineDepot, SizeChange,
+    },
 };
 
 impl Executor<'_> {
@@ -23,15 +25,22 @@ impl Executor<'_> {
         let (old_size, old_home) = (household.get_size(), household.get_home_depot());
         let household = Household { status, ..household };
         let first_card = household.first_card.unwrap_or(card);
-        let removed_count = old_size.saturating_sub(household.get_size());
-        if let Some(depot) = old_home.filter(|_| removed_count > 0 || household.get_home_depot() != old_home)
+        // An empty household gains no person by leaving the register.
+        let new_size = if old_size == 0 && !household.is_registered() { 0 } else { household.get_size() };
+        let difference = i16::from(new_size) - i16::from(old_size);
+        let is_blocking = difference < 0 || household.get_home_depot() != old_home;
+        if let Some(depot) = old_home.filter(|_| is_blocking || difference > 0)
             && let Some(notice) = self.create_depot_notice(depot)
         {
-            self.add_hold(first_card, depot, notice, None);
+            self.add_hold(first_card, depot, notice, None, is_blocking);
         }
-        for (depot, hold) in self.list_holds(first_card).into_iter().filter(|_| removed_count > 0) {
-            let removed_count = hold.removed_count.saturating_add(removed_count);
-            self.transaction.put((first_card, depot), &HouseholdHold { removed_count, ..hold });
+        for (depot, mut hold) in self.list_holds(first_card).into_iter().filter(|_| difference != 0) {
+            hold.size_changes.push(SizeChange {
+                notice: self.create_notice(),
+                epoch: self.settings.get_epoch(),
+                difference,
+            });
+            self.transaction.put((first_card, depot), &hold);
         }
         self.put_household(card, household);
     }
@@ -40,7 +49,7 @@ impl Executor<'_> {
     pub(in crate::rules) fn hold_moved_members(&mut self, id: ChangeId, change: &MemberChange) {
         let Some(departure) = change.departure else { return };
         let mut notices =
-            Vec::from_iter(self.list_holds(departure.source).into_iter().map(|(it, hold)| (it, hold.notice)));
+            Vec::from_iter(self.iter_blocking_holds(departure.source).map(|(it, hold)| (it, hold.notice)));
         let [source_home, target_home] = [departure.source, change.target]
             .map(|card| self.find_former_holder(card).and_then(|(_, household)| household.get_home_depot()));
         // Within one home, only an undoing can bring persons into a household without that depot's knowledge.
@@ -48,7 +57,7 @@ impl Executor<'_> {
         notices.extend(unaware_home.and_then(|depot| Some((depot, self.create_depot_notice(depot)?))));
         let merge_id = (!change.is_new_card && departure.undone_id.is_none()).then_some(id);
         for (depot, notice) in notices {
-            self.add_hold(change.target, depot, notice, merge_id);
+            self.add_hold(change.target, depot, notice, merge_id, true);
         }
         for (depot, hold) in self.list_holds(departure.source) {
             if hold.merge_id.is_some() && hold.merge_id == departure.undone_id {
@@ -77,7 +86,7 @@ impl Executor<'_> {
             let lifting = self.get_offline_depot(depot).select_unacknowledged(settings.lifting)?;
             Some(self.create_depot_notice(depot)?.date.min(self.add_set_back(depot, lifting.date)))
         };
-        let holds = self.list_holds(household.first_card.unwrap_or(card)).into_iter();
+        let holds = self.iter_blocking_holds(household.first_card.unwrap_or(card));
         // The awaited depot waits too: its own scan may be queued before a handover to persons who have joined since.
         let held_dates = holds.filter_map(|(depot, hold)| {
             let date = self.add_set_back(depot, hold.notice.date);
@@ -100,9 +109,13 @@ impl Executor<'_> {
             || self.transaction.get_size::<HouseholdHold>((first_card, depot)) > 0
     }
 
-    pub fn list_holds(&self, first_card: CardNumber) -> Vec<(NodeIndex, HouseholdHold)> {
+    fn list_holds(&self, first_card: CardNumber) -> Vec<(NodeIndex, HouseholdHold)> {
         let holds = self.transaction.scan((first_card, 0)..=(first_card, NodeIndex::MAX));
         holds.map(|((_, depot), hold)| (depot, hold)).collect()
+    }
+
+    pub fn iter_blocking_holds(&self, first_card: CardNumber) -> impl Iterator<Item = (NodeIndex, HouseholdHold)> {
+        self.list_holds(first_card).into_iter().filter(|(_, hold)| hold.is_blocking)
     }
 
     /// Deletes the depot's holds up to `height`.
@@ -129,13 +142,22 @@ impl Executor<'_> {
         set_back.map_or(date, |notice| notice.date.max(date))
     }
 
-    fn add_hold(&mut self, first_card: CardNumber, depot: NodeIndex, notice: Notice, merge_id: Option<ChangeId>) {
-        let mut hold = HouseholdHold { notice, removed_count: 0, merge_id };
+    fn add_hold(
+        &mut self,
+        first_card: CardNumber,
+        depot: NodeIndex,
+        notice: Notice,
+        merge_id: Option<ChangeId>,
+        is_blocking: bool,
+    ) {
+        let mut hold = HouseholdHold { notice, is_blocking, size_changes: Vec::new(), merge_id };
         if let Some(old_hold) = self.transaction.get::<HouseholdHold>((first_card, depot)) {
             self.delete_hold(first_card, depot, old_hold.notice.height);
-            let (height, date) = (notice.height.max(old_hold.notice.height), notice.date.max(old_hold.notice.date));
+            let height = notice.height.max(old_hold.notice.height);
+            let date = if is_blocking { notice.date.max(old_hold.notice.date) } else { old_hold.notice.date };
+            let is_blocking = is_blocking || old_hold.is_blocking;
             let merge_id = merge_id.filter(|_| merge_id == old_hold.merge_id);
-            hold = HouseholdHold { notice: Notice { height, date }, merge_id, ..old_hold };
+            hold = HouseholdHold { notice: Notice { height, date }, is_blocking, merge_id, ..old_hold };
         }
         self.transaction.put((first_card, depot), &hold);
         self.transaction.put((depot, (hold.notice.height, first_card)), &HoldLink);

@@ -7,8 +7,8 @@ use crate::{
     CardNumber, Date, ItemIndex, Line, MovementKind, Rejection,
     rules::{Executor, stock::Cause},
     state::{
-        ChangeId, Charge, Handover, Household, HouseholdHold, HouseholdStatus, IssuedLine, Lot, MovedCharges, Parcel,
-        Reassignment, RecalledLots, UndoRecord,
+        ChangeId, Charge, Handover, Household, IssuedLine, Lot, MemberChange, MovedCharges, Parcel, Reassignment,
+        ReassignmentHeight, RecalledLots, UndoRecord,
     },
 };
 
@@ -16,12 +16,33 @@ use crate::{
 const MAX_DELAYED_USAGE_COUNT: usize = 80;
 
 /// What one offline issue gives of one item.
-struct Collection {
-    item: ItemIndex,
-    date: Date,
+pub(super) struct Collection {
+    pub item: ItemIndex,
+    pub date: Date,
     /// The period of `date`, or all time for an item without one.
-    period: Range<Date>,
-    base_height: u32,
+    pub period: Range<Date>,
+    pub base_height: u32,
+}
+
+/// Returns the households that have, after `changes`, any person who was in the one with `first_card` before them. A ration
+/// per household counts in full for each. A household may be repeated.
+fn list_sharing_households(
+    first_card: CardNumber,
+    changes: &BTreeMap<ChangeId, MemberChange>,
+) -> impl Iterator<Item = CardNumber> + use<> {
+    // By the change that has brought such persons, their household.
+    let mut arrivals = BTreeMap::from([(None, first_card)]);
+    for (&id, change) in changes {
+        let Some(departure) = change.departure else { continue };
+        let undone_id = departure.undone_id.filter(|id| departure.remaining_size > 0 && changes.contains_key(id));
+        let has_share = match undone_id {
+            Some(_) => arrivals.remove(&undone_id).is_some(),
+            None => arrivals.values().any(|&card| card == departure.source),
+        };
+        arrivals.retain(|_, card| *card != departure.source || departure.remaining_size > 0);
+        arrivals.extend(has_share.then_some((Some(id), change.target)));
+    }
+    arrivals.into_values()
 }
 
 impl Executor<'_> {
@@ -32,7 +53,7 @@ impl Executor<'_> {
         base_height: u32,
     ) -> Result<(), Rejection> {
         let date = self.document.timing.occurred_on.to_date().expect("an offline issue has a date");
-        let first_card = self.find_served_household(self.resolve_card(number)?, date)?;
+        let first_card = self.find_served_household(self.resolve_card(number)?, date, base_height)?;
         let is_blocked = self.find_former_holder(first_card).is_none_or(|(_, household)| {
             !household.is_registered() || household.get_size() == 0 && self.find_merge_target(&household).is_none()
         });
@@ -45,6 +66,9 @@ impl Executor<'_> {
             }
             let period = self.get_period(item, date).unwrap_or(Date::default()..Date::MAX);
             let collection = Collection { item, date, period, base_height };
+            if self.has_limit(item) && !self.is_period_retained(&collection) {
+                self.record_movement(item, None, 0, MovementKind::UncheckedAllowance.into());
+            }
             for (card, quantity) in self.divide_among_households(first_card, &collection, line.quantity) {
                 shares.push(self.charge_share(card, &collection, quantity));
             }
@@ -58,16 +82,25 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Returns the first card of the household that the depot knew by `card` on `date`.
-    fn find_served_household(&self, card: CardNumber, date: Date) -> Result<CardNumber, Rejection> {
+    /// Returns the first card of the household that the depot knew by `card` on `date`, in its state at `base_height`.
+    fn find_served_household(&self, card: CardNumber, date: Date, base_height: u32) -> Result<CardNumber, Rejection> {
         // Officers may have given the card to another household without the depot's knowledge.
         let former_card = self.transaction.get(card).map(|Reassignment { old_card, .. }| old_card);
-        let mut first_cards = [self.find_holder_on(card, date)].into_iter().chain(former_card).filter_map(|card| {
+        let is_unseen = self.transaction.get(card).is_some_and(|ReassignmentHeight(height)| height > base_height);
+        let cards = [former_card.filter(|_| is_unseen), Some(self.find_holder_on(card, date)), former_card];
+        let mut first_cards = cards.into_iter().flatten().filter_map(|card| {
             let (card, household) = self.find_former_holder(card).map_or((card, None), |(card, it)| (card, Some(it)));
             let is_served = self.is_served_offline_by(card, household.as_ref(), self.depot);
             is_served.then(|| household.and_then(|household| household.first_card).unwrap_or(card))
         });
         first_cards.next().ok_or_else(|| Rejection::NotHomeHousehold(self.get_card(card)))
+    }
+
+    /// Records that `card` passes to another household in the executing block.
+    pub(in crate::rules) fn record_reassignment_height(&mut self, card: CardNumber) {
+        if self.get_offline_settings().has_ever_been_enabled() {
+            self.transaction.put(card, &ReassignmentHeight(self.create_notice().height));
+        }
     }
 
     /// Removes `line` from the stock, after raising that by what it lacks.
@@ -104,22 +137,18 @@ impl Executor<'_> {
     ) -> BTreeMap<CardNumber, u64> {
         let (mut shares, mut moved_quantities) =
             (BTreeMap::from([(first_card, quantity)]), BTreeMap::<ChangeId, u64>::new());
-        let is_per_household = self.is_limit_per_household(collection.item);
-        for (id, change) in self.list_family_changes(first_card, Date::default(), true) {
-            let is_unseen =
-                change.height > collection.base_height.into() && self.get_change_date(&change) < collection.period.end;
-            let Some(departure) = change.departure.filter(|_| is_unseen) else { continue };
+        let mut changes = self.list_family_changes(first_card, Date::default(), true);
+        changes.retain(|_, change| {
+            change.height > collection.base_height.into() && self.get_change_date(change) < collection.period.end
+        });
+        if self.is_limit_per_household(collection.item) {
+            return list_sharing_households(first_card, &changes).map(|card| (card, quantity)).collect();
+        }
+        for (id, change) in changes {
+            let Some(departure) = change.departure else { continue };
             // Persons who have joined since had no part in the handover, so they take none back.
             moved_quantities.insert(id, 0);
             let Some(share) = shares.get_mut(&departure.source) else { continue };
-            if is_per_household {
-                // The ration counts in full for every household that has one of the persons.
-                let remaining_quantity = if departure.remaining_size > 0 { *share } else { 0 };
-                let moved_quantity = std::mem::replace(share, remaining_quantity);
-                let target_share = shares.entry(change.target).or_default();
-                *target_share = moved_quantity.max(*target_share);
-                continue;
-            }
             // The carry-over of earlier collections rounds up, so the sum of both stays within each allowance.
             let old_size = u128::from(change.size) + u128::from(departure.remaining_size);
             let even_quantity = (u128::from(*share) * u128::from(change.size) / old_size) as u64;
@@ -137,7 +166,7 @@ impl Executor<'_> {
             });
             self.transaction.put(id, &MovedCharges(charges));
         }
-        if shares.len() > 1 && !is_per_household && self.has_limit(collection.item) {
+        if shares.len() > 1 && self.has_limit(collection.item) {
             self.rebalance_shares(&mut shares, collection);
         }
         shares.retain(|_, quantity| *quantity > 0);
@@ -195,34 +224,5 @@ impl Executor<'_> {
         self.put_household(card, household);
         let line = IssuedLine { item, parcels: vec![Parcel { lot: None, quantity }], charge };
         Handover { card: Some(first_card), date, lines: vec![line] }
-    }
-
-    /// Returns what `household` had left in the period of `collection`, or `None` if the item has no limit. A smaller size
-    /// that the depot had not received does not count.
-    fn find_remaining(
-        &mut self,
-        first_card: CardNumber,
-        household: &Household,
-        collection: &Collection,
-    ) -> Option<u64> {
-        let hold = self.transaction.get::<HouseholdHold>((first_card, self.depot));
-        let unseen_hold = hold.filter(|hold| hold.notice.height > collection.base_height);
-        // An undoing leaves its new card unregistered, which otherwise means one person.
-        let last_departure = self.iter_changes(first_card).last().and_then(|(_, change, _)| change.departure);
-        let is_emptied = last_departure.is_some_and(|it| (it.source, it.remaining_size) == (first_card, 0));
-        let present_size = if is_emptied && !household.is_registered() { 0 } else { household.get_size() };
-        let mut size = i64::from(present_size) + unseen_hold.map_or(0, |hold| hold.removed_count.into());
-        for (_, change, _) in self.iter_changes(first_card) {
-            if self.get_change_date(&change) >= collection.period.end {
-                size += i64::from(change.size) * if change.target == first_card { -1 } else { 1 };
-            }
-        }
-        let size = size.clamp(0, u8::MAX.into()) as u8;
-        let status = HouseholdStatus::Registered { size, home_depot: None, replacement_count: 0 };
-        self.allowance_end_date = collection.period.end;
-        let allowance =
-            self.get_allowance_on(&Household { status, ..household.clone() }, collection.item, collection.date);
-        self.allowance_end_date = Date::MAX;
-        allowance.map(|allowance| allowance.get_remaining())
     }
 }

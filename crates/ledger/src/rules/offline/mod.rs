@@ -3,6 +3,7 @@
 //! A depot may serve its home households from a committed state for [`MAX_OFFLINE_DAYS`] after that state's date. Every
 //! change applies at once, but no other depot serves the persons concerned while that depot may still do so.
 
+mod entitlements;
 mod holds;
 mod issue;
 mod overdraws;
