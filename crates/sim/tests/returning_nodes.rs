@@ -125,7 +125,6 @@ fn crashed_and_wiped_nodes_catch_up_in_time_behind_large_blocks() {
 
 /// Each poll needs all but one of the running nodes, and no relay can replace a lost vote.
 #[test]
-#[should_panic(expected = "known bug: late entries under common loss with 49 nodes down")]
 fn entries_meet_the_deadline_under_common_loss_with_49_nodes_down() {
     for seed in 1..=8 {
         let nodes = (0..NODE_COUNT).choose_multiple(&mut ChaCha8Rng::seed_from_u64(seed), 49);
@@ -135,14 +134,12 @@ fn entries_meet_the_deadline_under_common_loss_with_49_nodes_down() {
         scenario.duration_us += 120 * SECOND_US;
         let (figures, failures) = Limits::default().check(&scenario, &play_scenario(&scenario, seed), Level::Safety);
         let wait_s = figures.accepted_max_s;
-        assert!(failures.is_empty() && wait_s <= 150.0, "seed {seed}: {wait_s} s, {failures:?}");
-        assert!(wait_s <= DEADLINE_S, "known bug: late entries under common loss with 49 nodes down: {wait_s} s");
+        assert!(failures.is_empty() && wait_s <= DEADLINE_S, "seed {seed}: {wait_s} s, {failures:?}");
     }
 }
 
-/// Only some seeds miss, and any change of the protocol moves them. Eight run at once, until one has missed.
+/// A miss would be rare, so this plays many seeds, eight at once.
 #[test]
-#[should_panic(expected = "known bug: late entries during mass restarts")]
 fn entries_meet_the_deadline_during_a_restart_per_second() {
     let shape =
         TrafficShape { skew: Skew::Zipf, max_visit_rows: 4, reshuffle_interval_s: None, ..TrafficShape::COUNTER };
@@ -160,6 +157,6 @@ fn entries_meet_the_deadline_during_a_restart_per_second() {
         });
         assert!(latencies_s.iter().all(|&latency_s| latency_s <= 120.0), "from seed {first_seed}: {latencies_s:?}");
         let is_in_time = latencies_s.iter().all(|&latency_s| latency_s <= DEADLINE_S);
-        assert!(is_in_time, "known bug: late entries during mass restarts: from seed {first_seed}: {latencies_s:?}");
+        assert!(is_in_time, "from seed {first_seed}: {latencies_s:?}");
     }
 }
