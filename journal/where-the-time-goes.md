@@ -67,3 +67,19 @@ faster code gains nothing. What counts is how they coordinate: fewer bytes per r
 
 After the changes that followed the first table, where do the deadline and the capacity end? A share of misses near 3% needs hundreds of runs at full size,
 and all scenarios together need about 1,250 runs, or some 25 core-hours. The development machine needs its cores for the tests, so 16 machines with 8 cores run them.
+
+The answer is in [performance.md](../docs/performance.md). The runs also showed a regression that no shorter test had. These are ten seeds from 91001 each, before (1018af40) and after (ac7b14fc):
+
+| Scenario | Runs that miss, before and after | Late entries, % | Longest wait s |
+|---|---|---|---|
+| `coordinated_dense_bursts` | 0, 10 | 0, 3.9 | 38, 104 |
+| `coordinated_false_appeals` | 0, 7 | 0, 2.1 | 33, 115 |
+| `hostile_proposer` | 1, 5 | 0.5, 1.3 | 80, 73 |
+| `garbage` | 2, 6 | 0.6, 0.1 | 93, 59 |
+| `fork_attempt` | 0, 2 | Not comparable | 44, 92 |
+| `mixed` | 3, 5 | 0.9, 1.1 | 71, 68 |
+| `equivocate` | 6, 7 | 2.9, 6.3 | 115, 212 |
+| `eclipse` | 3, 4 | 0.8, 1.4 | 91, 93 |
+
+A wrong guess for the first two was rule C6: with it switched off for coordinators, 10 and 8 of ten runs missed. In seed 1 of both, nodes suspend the honest coordinators
+by rule O6 after 200 s of attack. Whether that is the cause or follows from an earlier delay is not known. The changes of leadership had been tested with 31 nodes.

@@ -155,7 +155,6 @@ fn entries_meet_the_deadline_during_a_restart_per_second() {
                 Vec::from_iter((first_seed..first_seed + 8).map(|seed| scope.spawn(move || measure_latency_s(seed))));
             Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
         });
-        assert!(latencies_s.iter().all(|&latency_s| latency_s <= 120.0), "from seed {first_seed}: {latencies_s:?}");
         let is_in_time = latencies_s.iter().all(|&latency_s| latency_s <= DEADLINE_S);
         assert!(is_in_time, "from seed {first_seed}: {latencies_s:?}");
     }
