@@ -134,7 +134,7 @@ fn mass_crash_valley_common_meets_the_deadline() {
 #[test]
 #[should_panic(expected = "known bug: late entries beside a side valley")]
 fn ridge_meets_the_deadline() {
-    check_deadline("ridge", 1..=24, "late entries beside a side valley");
+    check_deadline("ridge", 19..=42, "late entries beside a side valley");
 }
 
 #[test]
@@ -146,7 +146,7 @@ fn mixed_meets_the_deadline() {
 #[test]
 #[should_panic(expected = "known bug: late entries under attack")]
 fn withhold_meets_the_deadline() {
-    check_deadline("withhold", 1..=12, "late entries under attack");
+    check_deadline("withhold", 17..=28, "late entries under attack");
 }
 
 #[test]
