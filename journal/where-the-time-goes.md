@@ -83,3 +83,33 @@ The answer is in [performance.md](../docs/performance.md). The runs also showed 
 
 A wrong guess for the first two was rule C6: with it switched off for coordinators, 10 and 8 of ten runs missed. In seed 1 of both, nodes suspend the honest coordinators
 by rule O6 after 200 s of attack. Whether that is the cause or follows from an earlier delay is not known. The changes of leadership had been tested with 31 nodes.
+
+## The second table
+
+After the [shorter rounds](round-budget.md) and the [earlier commit](slowest-entries.md): ac7b14fc on 150 real processes, on an idle 32-core machine, with the traffic of `counter`
+for 190 s. Three runs, on the seeds 91001 to 91003, alternated with release 0.3.0. Its p99 was 10.3, 10.2 and 11.8 s, and that of ac7b14fc 7.9, 7.3 and 7.8 s.
+The virtual machine waited for its host's cores in both third runs. The table has the worst run of ac7b14fc.
+
+| | `counter` |
+|---|---|
+| Wait: median, p99, maximum, s | 5.8, 7.9, 10.0 |
+| The limit, s; p99 over it | 1.93; 4.1 times. This design's limit is 4.8 s; 1.6 times. |
+| **An entry's seconds: typical / slowest 1%** | |
+| Until accepted | 0.01 / 0.00 |
+| Until its proposal | 1.95 / 4.17 |
+| First poll and the next collection | 2.24 / 2.32 |
+| Second poll | 1.55 / 1.54 |
+| From the first node's commit until its depot's | 0.08 / 0.28 |
+| Share that missed a proposal | 8% / 96% |
+| **Seconds until half, 90% and the last of the nodes have finished, in the median block** | |
+| Collection (36 nodes) | 0.24, 0.42, 0.49 |
+| Poll | 1.07, 1.56, 1.64 |
+| Commit, from the first node, which now commits from overheard votes | 0.20, 0.24, 0.82 |
+| **Share of the time, %: median node / highest** | |
+| Computing | 0.9 / 1.6 |
+| On disk | 0.2 / 0.3 |
+| Sending | 0.5 / 14.5 |
+| Waiting while another node sends; on a silent channel | 86.8; 12.7 |
+
+**What stands in the way.** Nodes still wait for the channel, and the last entries are still those that miss a proposal. Even an entry that misses none can wait
+for 5.9 s, since votes take 1.12 s of each round of 2.18 s. [The round's budget](round-budget.md) has the alternatives that were computed.
