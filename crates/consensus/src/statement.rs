@@ -35,7 +35,7 @@ pub fn get_notarize_message(chain_id: &Digest, height: u64, round: Round, commit
 }
 
 /// The notarize statement of release 0.1, which a lock from that release rests on.
-pub fn get_released_notarize_message(
+pub fn get_legacy_notarize_message(
     chain_id: &Digest,
     height: u64,
     round: Round,
@@ -58,7 +58,7 @@ pub enum BatchScope {
     /// The blocks with this date. If the batch has no dated entry, all blocks.
     Date(Date),
     /// All blocks, as in a lock that release 0.1 stored.
-    Released,
+    Legacy,
 }
 
 impl BatchScope {
@@ -72,7 +72,7 @@ impl BatchScope {
         match self {
             Self::Parent(parent_hash) => parent_hash == parent.block_hash(),
             Self::Date(date) => !has_dated_entry(batch) || date == parent.get_next_block_date(),
-            Self::Released => true,
+            Self::Legacy => true,
         }
     }
 }
@@ -90,7 +90,7 @@ pub fn get_batch_message(chain_id: &Digest, batch: &Batch, first_sequence: u64, 
         BatchScope::Date(date) if has_dated_entry(batch) => {
             build_message("4/batch", chain_id, (content, date.to_epoch_days()))
         }
-        BatchScope::Date(_) | BatchScope::Released => build_message("1/batch", chain_id, content),
+        BatchScope::Date(_) | BatchScope::Legacy => build_message("1/batch", chain_id, content),
     }
 }
 

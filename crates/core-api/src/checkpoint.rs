@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::Signature;
 use slotledger_ledger::{CertifiedBlock, CommitProof, Committee, CommitteeChange, Ledger};
 
-use crate::{Options, Ticket};
+use crate::{Options, SubmissionNumber};
 
 /// The heights between two checkpoints. The least serving credit of that many blocks must carry a whole state stream.
 pub const CHECKPOINT_INTERVAL_BLOCKS: u64 = 4096;
@@ -42,7 +42,7 @@ pub struct Installation {
     /// `first_tried_height` is below the state's height must be answered `unknown`.
     pub has_own_entries: bool,
     /// The pending entries that may be in the skipped blocks. The core has dropped them; answer `unknown` for them.
-    pub unknown_tickets: Vec<Ticket>,
+    pub unknown_tickets: Vec<SubmissionNumber>,
 }
 
 /// Describes a state stream that the node can serve.

@@ -37,7 +37,7 @@ pub trait Core: Send {
 
     /// Accepts an entry of this depot. The core emits [`Write::Pending`] for it at once. An entry of the offline counter
     /// is never refused: it has no deadline, and its caller bounds their number.
-    fn submit(&mut self, now_us: i64, ticket: Ticket, entry: EncodedEntry) -> Result<(), SubmitError>;
+    fn submit(&mut self, now_us: i64, ticket: SubmissionNumber, entry: EncodedEntry) -> Result<(), SubmitError>;
 
     /// Reports that the write `id` and all earlier ones are on disk.
     fn handle_synced(&mut self, now_us: i64, id: WriteId);

@@ -10,13 +10,13 @@ use std::collections::VecDeque;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Block, EncodedEntry, Entry, Ledger};
 
-use crate::{OwnEntry, Ticket, WriteId};
+use crate::{OwnEntry, SubmissionNumber, WriteId};
 
 /// An accepted entry that is not committed.
 #[derive(Clone, Debug)]
 pub struct PendingEntry {
     /// The driver's name for it.
-    pub ticket: Ticket,
+    pub ticket: SubmissionNumber,
     /// The entry.
     pub entry: EncodedEntry,
     /// The time on the node's clock at which it was accepted, or `None` if that was before this boot.
@@ -29,7 +29,7 @@ pub struct PendingEntry {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hold {
     /// The first entry that must wait. All later ones wait behind it.
-    pub first_ticket: Ticket,
+    pub first_ticket: SubmissionNumber,
     /// The depot's due date report, which overtakes the queue.
     pub date_report: Option<EncodedEntry>,
 }
@@ -40,7 +40,7 @@ pub struct Resolution {
     /// This depot's entries in the block, without this boot's own boot entry and the report of a [`Hold`].
     pub own_entries: Vec<OwnEntry>,
     /// The pending entries that one of `own_entries` may or may not be. They are dropped and answered `unknown`.
-    pub unknown_tickets: Vec<Ticket>,
+    pub unknown_tickets: Vec<SubmissionNumber>,
     /// The value for [`PendingQueue::new`] once the block is on disk.
     pub is_last_sender: bool,
 }
@@ -54,7 +54,7 @@ pub struct PendingQueue {
     first_sequence: u64,
     synced_id: WriteId,
     is_last_sender: bool,
-    first_held_ticket: Option<Ticket>,
+    first_held_ticket: Option<SubmissionNumber>,
     /// The report of a [`Hold`]. Until it commits, nothing else goes on air, even after the hold: an uncommitted block
     /// may have it, and a sequence number then no longer gives a position in `entries`.
     date_report: Option<PendingEntry>,
@@ -66,7 +66,7 @@ impl PendingQueue {
     pub fn new(
         depot: NodeIndex,
         ledger: &Ledger,
-        stored_entries: impl IntoIterator<Item = (Ticket, EncodedEntry)>,
+        stored_entries: impl IntoIterator<Item = (SubmissionNumber, EncodedEntry)>,
         is_last_sender: bool,
     ) -> Self {
         let first_sequence = ledger.get_next_sequence(depot);
@@ -107,7 +107,7 @@ impl PendingQueue {
     }
 
     /// Appends `entry`, which the write `write_id` puts on disk.
-    pub fn push(&mut self, ticket: Ticket, entry: EncodedEntry, write_id: WriteId, now_us: i64) {
+    pub fn push(&mut self, ticket: SubmissionNumber, entry: EncodedEntry, write_id: WriteId, now_us: i64) {
         self.push_pending(PendingEntry { ticket, entry, accepted_us: Some(now_us), write_id });
     }
 
@@ -179,7 +179,7 @@ impl PendingQueue {
     /// Skips to the installed state `ledger`. Removes the entries that the skipped blocks may hold, and returns their
     /// tickets. Those are all entries unless this process `is_sole_sender`: before the recovery point the disk may be an
     /// old copy, and under another key another node has served the depot. The state shows whether it has an offline entry.
-    pub fn resolve_gap(&mut self, ledger: &Ledger, is_sole_sender: bool) -> Vec<Ticket> {
+    pub fn resolve_gap(&mut self, ledger: &Ledger, is_sole_sender: bool) -> Vec<SubmissionNumber> {
         let skipped_count = ledger.get_next_sequence(self.depot) - self.first_sequence;
         self.first_sequence += skipped_count;
         if skipped_count == 0 {
@@ -213,7 +213,11 @@ impl PendingQueue {
         self.entries.push_back(pending);
     }
 
-    fn resolve_entry(&mut self, entry: &EncodedEntry, unknown_tickets: &mut Vec<Ticket>) -> Option<Ticket> {
+    fn resolve_entry(
+        &mut self,
+        entry: &EncodedEntry,
+        unknown_tickets: &mut Vec<SubmissionNumber>,
+    ) -> Option<SubmissionNumber> {
         if self.is_last_sender && self.entries.front().is_some_and(|head| head.entry == *entry) {
             self.total_bytes -= entry.as_bytes().len();
             return self.entries.pop_front().map(|head| head.ticket);
@@ -225,7 +229,7 @@ impl PendingQueue {
         None
     }
 
-    fn remove_entries(&mut self, mut is_removed: impl FnMut(&EncodedEntry) -> bool) -> Vec<Ticket> {
+    fn remove_entries(&mut self, mut is_removed: impl FnMut(&EncodedEntry) -> bool) -> Vec<SubmissionNumber> {
         let (removed, kept): (VecDeque<_>, _) = self.entries.drain(..).partition(|pending| is_removed(&pending.entry));
         self.entries = kept;
         self.total_bytes -= removed.iter().map(|pending| pending.entry.as_bytes().len()).sum::<usize>();

@@ -56,7 +56,7 @@ impl Card {
     }
 
     /// Returns whether the first rule version has this card.
-    pub(crate) fn is_released(self) -> bool {
+    pub(crate) fn is_legacy(self) -> bool {
         matches!(self, Self::Number(..PRINTED_CARD_MARKER))
     }
 }
@@ -114,7 +114,7 @@ impl Serialize for Card {
             };
         }
         let layout = match self {
-            Self::Number(number) => Layout::Released(number.saturating_add((!self.is_released()).into())),
+            Self::Number(number) => Layout::Legacy(number.saturating_add((!self.is_legacy()).into())),
             Self::Printed(PrintedCard(text)) => Layout::Extended(text.as_str()),
         };
         layout.serialize(PRINTED_CARD_MARKER, serializer)
@@ -127,7 +127,7 @@ impl<'de> Deserialize<'de> for Card {
             return deserializer.deserialize_any(CardVisitor);
         }
         match Layout::<u64, String>::deserialize(PRINTED_CARD_MARKER, deserializer)? {
-            Layout::Released(value) => Ok(Self::Number(value - u64::from(value > PRINTED_CARD_MARKER))),
+            Layout::Legacy(value) => Ok(Self::Number(value - u64::from(value > PRINTED_CARD_MARKER))),
             Layout::Extended(text) => Self::parse_stored(&text).map_err(de::Error::custom),
         }
     }

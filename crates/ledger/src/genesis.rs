@@ -219,7 +219,7 @@ impl Genesis {
             return Err(GenesisError::TooManyDepotNames(catalog.depots.len(), nodes.len()));
         }
         if parameters.rule_version == FIRST_RULE_VERSION
-            && !(catalog.is_released() && households.iter().all(|household| household.card.is_released()))
+            && !(catalog.is_legacy() && households.iter().all(|household| household.card.is_legacy()))
         {
             return Err(GenesisError::NewerVersionRequired);
         }

@@ -12,7 +12,7 @@ use serde::{
 
 /// One of the two binary forms of a value.
 pub(crate) enum Layout<R, E> {
-    Released(R),
+    Legacy(R),
     Extended(E),
 }
 
@@ -23,7 +23,7 @@ impl<R: PartialEq, E> Layout<R, E> {
         E: Serialize,
     {
         match self {
-            Self::Released(value) => value.serialize(serializer),
+            Self::Legacy(value) => value.serialize(serializer),
             Self::Extended(value) => (marker, value).serialize(serializer),
         }
     }
@@ -49,7 +49,7 @@ impl<'de, R: PartialEq + Deserialize<'de>, E: Deserialize<'de>> de::Visitor<'de>
     fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Self::Value, A::Error> {
         let layout = match elements.next_element()? {
             Some(value) if self.0 == value => elements.next_element()?.map(Layout::Extended),
-            value => value.map(Layout::Released),
+            value => value.map(Layout::Legacy),
         };
         layout.ok_or_else(|| de::Error::invalid_length(0, &self))
     }

@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_crypto::{Digest, PublicKey};
 use slotledger_replica::OfflineState;
 
@@ -31,7 +31,7 @@ struct Content {
     /// The hash of the node's key and its ledger's id.
     owner: Digest,
     /// The highest ticket that the depot has given out while it may have served offline.
-    last_ticket: Ticket,
+    last_ticket: SubmissionNumber,
     /// The height of the data directory at `last_ticket`. Tickets start again on a new one, so a backup of its
     /// predecessor may have a higher ticket, but only a lower height.
     height: u64,
@@ -49,7 +49,7 @@ impl OfflineRecord {
     pub fn open(
         secret_key_file: &Path,
         (public_key, chain_id): (&PublicKey, Digest),
-        (last_ticket, height): (Ticket, u64),
+        (last_ticket, height): (SubmissionNumber, u64),
         is_copy: bool,
     ) -> Result<Self, OfflineRecordError> {
         let owner = blake3::Hasher::new().update(&public_key.to_bytes()).update(&chain_id).finalize().into();
@@ -79,7 +79,7 @@ impl OfflineRecord {
     }
 
     /// Records `last_ticket`, whose submission is durable, as are the blocks up to `height`.
-    pub fn write_ticket(&mut self, last_ticket: Ticket, height: u64) -> Result<(), OfflineRecordError> {
+    pub fn write_ticket(&mut self, last_ticket: SubmissionNumber, height: u64) -> Result<(), OfflineRecordError> {
         self.write_content(Content { last_ticket, height, ..self.content })
     }
 

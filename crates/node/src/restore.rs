@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use slotledger_core_api::{CertifiedState, Commit, OwnEntry, PendingQueue, Resolution, Ticket};
+use slotledger_core_api::{CertifiedState, Commit, OwnEntry, PendingQueue, Resolution, SubmissionNumber};
 use slotledger_crypto::{NodeIndex, Scheme};
 use slotledger_ledger::{Batch, Block, CertifiedBlock, EncodedEntry, Ledger};
 use slotledger_replica::{ChainStep, Gap, Submission, SubmissionState, WriteBatch};
@@ -183,9 +183,9 @@ fn write_batch(writer: &mut Writer, batch: &mut WriteBatch) -> Result<(), Storag
 
 #[derive(Default)]
 struct CopiedSubmissions {
-    pending: BTreeMap<Ticket, EncodedEntry>,
+    pending: BTreeMap<SubmissionNumber, EncodedEntry>,
     /// The greatest ticket and height of a committed submission.
-    last_ticket: Ticket,
+    last_ticket: SubmissionNumber,
     last_height: u64,
     /// The sequence number after that of the last committed submission.
     end_sequence: u64,

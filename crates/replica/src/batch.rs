@@ -1,6 +1,6 @@
 //! The writes that share one sync, and what each of them changes in the store.
 
-use slotledger_core_api::{CertifiedState, Commit, Installation, Ticket, Write, WriteId};
+use slotledger_core_api::{CertifiedState, Commit, Installation, SubmissionNumber, Write, WriteId};
 use slotledger_ledger::{Certificate, Committee, CommitteeChange, Header, Ledger};
 
 use crate::records::{Position, Submission, SubmissionState};
@@ -38,7 +38,7 @@ pub struct WriteBatch {
     /// New submissions, in ticket order. They are written before `chain_steps`, which may resolve them.
     pub submissions: Vec<Submission>,
     /// Pending submissions of an earlier boot that are not sent again.
-    pub abandoned_tickets: Vec<Ticket>,
+    pub abandoned_tickets: Vec<SubmissionNumber>,
     /// Consecutive blocks and installed checkpoints.
     pub chain_steps: Vec<ChainStep>,
     /// Certificates that replace those of the blocks at these heights, after `chain_steps`.
@@ -178,6 +178,6 @@ fn write_installation<T: Transaction>(transaction: &mut T, installation: &Instal
     resolve_as_unknown(transaction, &installation.unknown_tickets)
 }
 
-fn resolve_as_unknown<T: Transaction>(transaction: &mut T, tickets: &[Ticket]) -> Result<(), T::Error> {
+fn resolve_as_unknown<T: Transaction>(transaction: &mut T, tickets: &[SubmissionNumber]) -> Result<(), T::Error> {
     tickets.iter().try_for_each(|&ticket| transaction.resolve_submission(ticket, SubmissionState::Unknown))
 }

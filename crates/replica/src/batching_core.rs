@@ -1,6 +1,6 @@
 //! A core whose writes are collected into batches.
 
-use slotledger_core_api::{Core, Event, Job, Output, SubmitError, Ticket, Write};
+use slotledger_core_api::{Core, Event, Job, Output, SubmissionNumber, SubmitError, Write};
 use slotledger_ledger::Committee;
 
 use crate::batch::WriteBatch;
@@ -28,7 +28,7 @@ pub struct BatchingCore<C> {
 
 impl<C: Core> BatchingCore<C> {
     /// Wraps a `core` that has just booted. `abandoned_tickets` is from [`BootState`](crate::BootState).
-    pub fn new(core: C, abandoned_tickets: Vec<Ticket>) -> Self {
+    pub fn new(core: C, abandoned_tickets: Vec<SubmissionNumber>) -> Self {
         let committee = core.ledger().committee().clone();
         Self { core, committee, batch: WriteBatch { abandoned_tickets, ..WriteBatch::default() } }
     }

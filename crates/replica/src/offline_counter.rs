@@ -1,6 +1,6 @@
 //! Whether this depot's offline counter is open, and when it may be. `docs/offline-counter.md` has the rules.
 
-use slotledger_core_api::{State, Status, Ticket};
+use slotledger_core_api::{State, Status, SubmissionNumber};
 use slotledger_ledger::{Date, EncodedEntry};
 
 use crate::calendar::HostClock;
@@ -19,7 +19,7 @@ pub struct OfflineState {
 impl OfflineState {
     /// Returns the state at a boot from a disk whose highest ticket is `last_ticket`. `record` has the last state and the
     /// highest ticket that was given out while the depot may have served offline, from a source that outlives that disk.
-    pub fn restore(record: Option<(Self, Ticket)>, last_ticket: Ticket) -> Self {
+    pub fn restore(record: Option<(Self, SubmissionNumber)>, last_ticket: SubmissionNumber) -> Self {
         match record {
             Some((state, recorded_ticket)) if recorded_ticket <= last_ticket => state,
             _ => Self { is_open: false, awaits_resend: true },

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use slotledger_core_api::{SubmitError, Ticket};
+use slotledger_core_api::{SubmissionNumber, SubmitError};
 use slotledger_ledger::{Date, EncodedEntry, OfflinePreview, QueuePreview};
 
 use crate::records::{RequestHash, Submission, SubmissionContext, SubmissionState};
@@ -45,7 +45,7 @@ pub(crate) struct SubmissionQueue {
     /// The submissions that the store may not show yet.
     unsynced: VecDeque<Submission>,
     /// The ticket of the last submission with a source since the node started, or 0.
-    pub last_source_ticket: Ticket,
+    pub last_source_ticket: SubmissionNumber,
     /// Once the node has recovered, only a block or a checkpoint removes an entry, so it is valid for its height.
     preview: Option<QueuePreview>,
     is_preview_reusable: bool,
@@ -135,7 +135,7 @@ impl SubmissionQueue {
     }
 
     /// Returns the last ticket that was given out.
-    pub fn get_last_ticket(&self, view: &View) -> Ticket {
+    pub fn get_last_ticket(&self, view: &View) -> SubmissionNumber {
         self.unsynced.back().map_or(0, |submission| submission.ticket).max(view.last_ticket)
     }
 
@@ -151,7 +151,7 @@ impl SubmissionQueue {
         view: &View,
         new_submission: NewSubmission,
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
-    ) -> Result<Ticket, Refusal> {
+    ) -> Result<SubmissionNumber, Refusal> {
         if new_submission.entry.get_offline_tag().is_none() {
             check_view(view)?;
         }

@@ -1,7 +1,7 @@
 //! The records that a store holds beside the blocks. Their serialized forms are part of the database format.
 
 use serde::{Deserialize, Serialize};
-use slotledger_core_api::{Installation, Ticket};
+use slotledger_core_api::{Installation, SubmissionNumber};
 use slotledger_crypto::Digest;
 use slotledger_ledger::{Acceptance, CardNumber, Date, EncodedEntry, EntryRequest, Ledger, Outcome};
 
@@ -13,7 +13,7 @@ pub type RequestHash = [u8; 16];
 pub struct Submission {
     /// Its number in order of acceptance, from 1.
     #[serde(skip)]
-    pub ticket: Ticket,
+    pub ticket: SubmissionNumber,
     /// The client's name for the entry; `None` if the node generated it.
     #[serde(skip)]
     pub id: Option<String>,

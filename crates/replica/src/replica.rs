@@ -1,6 +1,6 @@
 //! A node's dealings with its clients, and the entries that it submits by itself.
 
-use slotledger_core_api::{PeerProblem, State, Status, SubmitError, Ticket};
+use slotledger_core_api::{PeerProblem, State, Status, SubmissionNumber, SubmitError};
 use slotledger_http_api::DateJump;
 use slotledger_ledger::{Catalog, EncodedEntry, ItemHistory, RuleAnnouncer};
 
@@ -25,13 +25,13 @@ pub struct BootState {
     /// The core's votes.
     pub voting_state: Option<Vec<u8>>,
     /// The clients' pending entries.
-    pub pending_entries: Vec<(Ticket, EncodedEntry)>,
+    pub pending_entries: Vec<(SubmissionNumber, EncodedEntry)>,
     /// Whether the depot's last boot entry is from this disk.
     pub is_last_sender: bool,
     /// The downloaded part of a checkpoint.
     pub download: Vec<u8>,
     /// The pending entries that an earlier boot generated. Its clock or software may have been replaced since.
-    pub abandoned_tickets: Vec<Ticket>,
+    pub abandoned_tickets: Vec<SubmissionNumber>,
 }
 
 impl BootState {

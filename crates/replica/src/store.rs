@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use slotledger_core_api::{Commit, Ticket};
+use slotledger_core_api::{Commit, SubmissionNumber};
 use slotledger_ledger::{
     Card, Certificate, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory, ItemIndex, Ledger, PastEntry,
 };
@@ -17,7 +17,7 @@ pub trait Store {
     /// Returns the gaps in the history by ascending height.
     fn get_gaps(&self) -> Result<Vec<Gap>, Self::Error>;
     /// Returns the highest ticket, or 0 if there is no submission.
-    fn get_last_ticket(&self) -> Result<Ticket, Self::Error>;
+    fn get_last_ticket(&self) -> Result<SubmissionNumber, Self::Error>;
     /// Returns every pending submission in ticket order.
     fn get_pending_submissions(&self) -> Result<Vec<Submission>, Self::Error>;
     /// Returns the submission with `id`.
@@ -37,7 +37,7 @@ pub trait Store {
         ledger: &Ledger,
         card: Option<Card>,
         item: Option<ItemIndex>,
-    ) -> Result<Option<Ticket>, Self::Error>;
+    ) -> Result<Option<SubmissionNumber>, Self::Error>;
     /// Visits the clients' submissions for the household of `card`, or else those with goods and no card, newest first and
     /// until `visit` breaks. It then does the same with the unmatched entries.
     fn visit_candidates(
@@ -83,7 +83,7 @@ pub trait Transaction {
     /// Adds `submission`. It fails if the ticket or the id exists.
     fn insert_submission(&mut self, submission: &Submission) -> Result<(), Self::Error>;
     /// Gives the submission with `ticket` its final `state`. It fails unless that submission is pending.
-    fn resolve_submission(&mut self, ticket: Ticket, state: SubmissionState) -> Result<(), Self::Error>;
+    fn resolve_submission(&mut self, ticket: SubmissionNumber, state: SubmissionState) -> Result<(), Self::Error>;
     /// Records an *unmatched entry*: an entry of this depot at `height` that no submission on this disk explains.
     fn insert_unmatched_entry(&mut self, content: &EncodedEntry, height: u64) -> Result<(), Self::Error>;
     /// Appends the next block.

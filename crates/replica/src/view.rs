@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_crypto::{NodeIndex, PublicKey};
 use slotledger_ledger::{Date, Ledger, RULE_VERSION};
 
@@ -56,7 +56,7 @@ pub struct View {
     /// Whether `ledger` includes this boot's recovery point.
     pub is_recovered: bool,
     /// The highest ticket of a submission on disk.
-    pub last_ticket: Ticket,
+    pub last_ticket: SubmissionNumber,
     /// Whether another process with this depot's key has booted since the recovery point.
     pub is_superseded: bool,
     /// Whether the core lacks the link key that the other depots use. Unlike the other fields, it is not on disk.

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use slotledger_core_api::{BlockStore, Checkpoint, Commit, RETAINED_CHECKPOINT_COUNT, Ticket};
+use slotledger_core_api::{BlockStore, Checkpoint, Commit, RETAINED_CHECKPOINT_COUNT, SubmissionNumber};
 use slotledger_ledger::{
     Card, Certificate, CertifiedBlock, CommitProof, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory,
     ItemIndex, Ledger, PastEntry,
@@ -80,9 +80,9 @@ pub struct Disk {
     pub voting_state: Option<Vec<u8>>,
     pub has_founding_marker: bool,
     download: Vec<u8>,
-    submissions: BTreeMap<Ticket, Submission>,
-    tickets_by_id: BTreeMap<String, Ticket>,
-    pending_tickets: BTreeSet<Ticket>,
+    submissions: BTreeMap<SubmissionNumber, Submission>,
+    tickets_by_id: BTreeMap<String, SubmissionNumber>,
+    pending_tickets: BTreeSet<SubmissionNumber>,
     unmatched_heights: BTreeMap<EncodedEntry, u64>,
     gaps: Vec<Gap>,
     is_last_sender: bool,
@@ -99,7 +99,7 @@ impl Disk {
         Self { chain: SharedChain(Arc::new(Mutex::new(self.chain.lock().clone()))), ..self.clone() }
     }
 
-    pub fn get_submission(&self, ticket: Ticket) -> Option<&Submission> {
+    pub fn get_submission(&self, ticket: SubmissionNumber) -> Option<&Submission> {
         self.submissions.get(&ticket)
     }
 }
@@ -111,7 +111,7 @@ impl Store for Disk {
         Ok(self.gaps.clone())
     }
 
-    fn get_last_ticket(&self) -> Result<Ticket, Infallible> {
+    fn get_last_ticket(&self) -> Result<SubmissionNumber, Infallible> {
         Ok(self.submissions.last_key_value().map_or(0, |(&ticket, _)| ticket))
     }
 
@@ -141,7 +141,7 @@ impl Store for Disk {
         _: &Ledger,
         _: Option<Card>,
         _: Option<ItemIndex>,
-    ) -> Result<Option<Ticket>, Infallible> {
+    ) -> Result<Option<SubmissionNumber>, Infallible> {
         unreachable!("simulated clients send no checked_id")
     }
 
@@ -202,7 +202,7 @@ impl Transaction for Disk {
         is_new.then_some(()).ok_or_else(|| format!("stored ticket {ticket} or its id twice"))
     }
 
-    fn resolve_submission(&mut self, ticket: Ticket, state: SubmissionState) -> Result<(), String> {
+    fn resolve_submission(&mut self, ticket: SubmissionNumber, state: SubmissionState) -> Result<(), String> {
         let submission = self.submissions.get_mut(&ticket).filter(|_| self.pending_tickets.remove(&ticket));
         submission.ok_or_else(|| format!("resolved ticket {ticket}, which is not pending"))?.state = state;
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use slotledger_core_api::{Event, StepKind, Ticket};
+use slotledger_core_api::{Event, StepKind, SubmissionNumber};
 use slotledger_crypto::NodeIndex;
 use slotledger_link::SLOT_US;
 use slotledger_radio::RadioParameters;
@@ -96,7 +96,7 @@ impl Profile {
         now_us: i64,
         node: NodeIndex,
         event: &Event,
-        queued_rows: &BTreeMap<Ticket, Option<usize>>,
+        queued_rows: &BTreeMap<SubmissionNumber, Option<usize>>,
     ) {
         match *event {
             Event::EntriesSent { height, entry_count } => {

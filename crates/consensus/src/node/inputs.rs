@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use slotledger_core_api::{
-    Core, Hold, JobResult, LinkMeasurement, Output, Status, SubmitError, Ticket, Write, WriteId,
+    Core, Hold, JobResult, LinkMeasurement, Output, Status, SubmissionNumber, SubmitError, Write, WriteId,
 };
 use slotledger_ledger::{Date, EncodedEntry, Ledger};
 use slotledger_link::LocalTime;
@@ -37,7 +37,7 @@ impl Core for Node {
         time.max(self.now + 1).0
     }
 
-    fn submit(&mut self, now_us: i64, ticket: Ticket, entry: EncodedEntry) -> Result<(), SubmitError> {
+    fn submit(&mut self, now_us: i64, ticket: SubmissionNumber, entry: EncodedEntry) -> Result<(), SubmitError> {
         self.now = LocalTime(now_us);
         if entry.get_offline_tag().is_none() {
             self.check_admission()?;
@@ -105,7 +105,7 @@ impl Core for Node {
             }
             Computed::OtherResult(result) => self.apply_other_result(result),
             Computed::Bid(Some(bid)) => self.grid.leadership.add_bid(bid),
-            Computed::Ticket(draw, ticket) => self.candidacy.set_ticket(draw, ticket),
+            Computed::SubmissionNumber(draw, ticket) => self.candidacy.set_ticket(draw, ticket),
             Computed::Attestation(block) => block.iter().for_each(|block| self.apply_attestation(block)),
             Computed::Offer(offer) => {
                 if let Some(term) = &mut self.grid.own_term {

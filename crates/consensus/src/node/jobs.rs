@@ -46,7 +46,7 @@ pub enum Computed {
     /// A list, with the owner that has sent it.
     NeighborList(Option<(NodeIndex, Box<SignedNeighborList>)>),
     Bid(Option<Bid>),
-    Ticket(Draw, Signature),
+    SubmissionNumber(Draw, Signature),
     /// Another depot's signed batch.
     Offer(Option<OfferedBatch>),
     OverheardBatch(Option<Box<OverheardBatch>>),

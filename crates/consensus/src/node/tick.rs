@@ -118,7 +118,8 @@ impl Node {
         let leadership = &self.grid.leadership;
         if let Some(draw) = self.candidacy.start_ticket(leadership, slot + 2) {
             let (signer, message) = (self.signer.clone(), get_ticket_message(&self.chain.ledger().chain_id(), draw));
-            self.outbox.request_job(self.now + SLOT_US, move || Computed::Ticket(draw, signer.sign(&message)));
+            self.outbox
+                .request_job(self.now + SLOT_US, move || Computed::SubmissionNumber(draw, signer.sign(&message)));
         }
         let Some(vacancy) = leadership.get_vacancy(slot) else { return };
         self.candidacy.record_traffic(leadership, slot);

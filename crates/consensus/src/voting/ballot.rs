@@ -9,7 +9,7 @@ use slotledger_voting::Round;
 use super::block_size::{BlockCapacity, MAX_BLOCK_BYTES, count_entry_bytes};
 use crate::chain::{AttestedBlock, Candidate, ChainView};
 use crate::statement::{
-    BatchScope, compute_commitment, get_batch_message, get_notarize_message, get_released_notarize_message,
+    BatchScope, compute_commitment, get_batch_message, get_legacy_notarize_message, get_notarize_message,
     get_renew_message,
 };
 use crate::wire::{Attestation, Body, Lease, Motion, ObjectId, Origin, Proposal, Rows, Votes, encode};
@@ -145,16 +145,16 @@ impl AttestedBlock {
         let message = match self.attestation.origin {
             Origin::Chained(round) => get_commit_message(parent, round, Some(&commitment)),
             Origin::Notarize(round) => get_notarize_message(&chain_id, block.height, round, &commitment),
-            Origin::Released { round, needs_owners, signatures } => {
+            Origin::Legacy { round, needs_owners, signatures } => {
                 // These votes cover neither the required depots nor a lease.
                 let required = match needs_owners {
-                    true => verify_batches(scheme, &self.candidate, signatures, |_| BatchScope::Released)?,
+                    true => verify_batches(scheme, &self.candidate, signatures, |_| BatchScope::Legacy)?,
                     false => NodeSet::new(),
                 };
                 if (required, Lease::default()) != (self.attestation.required, self.attestation.lease) {
                     return Err(ProposalError::Attestation);
                 }
-                get_released_notarize_message(&chain_id, block.height, round, &self.candidate.hash(), needs_owners)
+                get_legacy_notarize_message(&chain_id, block.height, round, &self.candidate.hash(), needs_owners)
             }
         };
         let (confirmations, scope) = (self.attestation.confirmations, BatchScope::Parent(parent.block_hash()));

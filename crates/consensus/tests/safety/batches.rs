@@ -85,7 +85,7 @@ fn a_signed_batch_needs_its_depots_signature_for_its_sequence_and_scope() {
         (LEADER, 0, today, false, INELIGIBLE),
         (2, 1, today, false, INELIGIBLE),
         (2, 0, tomorrow, false, INELIGIBLE),
-        (2, 0, BatchScope::Released, false, INELIGIBLE),
+        (2, 0, BatchScope::Legacy, false, INELIGIBLE),
         (2, 0, BatchScope::Parent([9; 32]), true, INELIGIBLE),
         (2, 0, BatchScope::Parent([9; 32]), false, INELIGIBLE),
         (2, 0, BatchScope::Parent(ledger.block_hash()), true, Ok(())),

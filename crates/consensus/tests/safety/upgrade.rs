@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use rusqlite::Connection;
-use slotledger_consensus::statement::get_released_notarize_message;
+use slotledger_consensus::statement::get_legacy_notarize_message;
 use slotledger_consensus::wire::*;
 use slotledger_crypto::{Digest, NodeSet, Scheme, SecretKey};
 use slotledger_ledger::{CertifiedBlock, Outcome};
@@ -60,8 +60,8 @@ fn a_notarization_of_the_first_release_cannot_hide_a_missing_depot_or_grant_a_le
     script.commit_boot_entry();
     let [block, _] = Script::create_siblings(&script.get_ledger());
     script.introduce_block(&block);
-    let message = get_released_notarize_message(&block.ledger.chain_id(), 2, 1, &block.hash(), true);
-    let origin = Origin::Released { round: 1, needs_owners: true, signatures: None };
+    let message = get_legacy_notarize_message(&block.ledger.chain_id(), 2, 1, &block.hash(), true);
+    let origin = Origin::Legacy { round: 1, needs_owners: true, signatures: None };
     let required = [block.block.batches[0].depot].into_iter().collect();
     let valid = Attestation {
         origin,
@@ -76,8 +76,8 @@ fn a_notarization_of_the_first_release_cannot_hide_a_missing_depot_or_grant_a_le
     let prefix = get_hash_prefix(&block.hash());
     for attestation in [
         without_depot,
-        Attestation { origin: Origin::Released { round: 1, needs_owners: false, signatures: None }, ..without_depot },
-        Attestation { origin: Origin::Released { round: 1, needs_owners: true, signatures }, ..without_depot },
+        Attestation { origin: Origin::Legacy { round: 1, needs_owners: false, signatures: None }, ..without_depot },
+        Attestation { origin: Origin::Legacy { round: 1, needs_owners: true, signatures }, ..without_depot },
         Attestation { lease: Lease { end: 1, ..Lease::default() }, ..valid },
     ] {
         assert!(script.poll_motion(Motion::Finalize(prefix, attestation, None)).is_err(), "{attestation:?}");

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 use slotledger_consensus::Node;
 use slotledger_consensus::leader::{Context, LeaderPolicy};
 use slotledger_consensus::wire::{Plan, Proposal};
-use slotledger_core_api::{BlockStore, Checkpoint, Core, Output, Setup, Ticket, Write};
+use slotledger_core_api::{BlockStore, Checkpoint, Core, Output, Setup, SubmissionNumber, Write};
 use slotledger_crypto::{LinkKey, Scheme, SecretKey};
 use slotledger_ledger::{Catalog, CertifiedBlock, CommitteeChange, EncodedEntry, Genesis, GenesisParameters, Ledger};
 use slotledger_radio::{MAX_PAYLOAD_BYTES, RadioParameters};
@@ -46,7 +46,7 @@ impl LeaderPolicy for EditingPolicy {
 #[derive(Clone, Default)]
 pub struct Disk {
     pub blocks: Arc<Mutex<Vec<CertifiedBlock>>>,
-    pub pending_entries: Vec<(Ticket, EncodedEntry)>,
+    pub pending_entries: Vec<(SubmissionNumber, EncodedEntry)>,
     voting_state: Option<Vec<u8>>,
     vote_record: Vec<u8>,
     is_last_sender: bool,

@@ -296,7 +296,7 @@ impl Operation {
             | Self::AddDepots { .. } => 4,
             Self::ConfirmHouseholds(_) | Self::RevokeHouseholds(_) => 4,
             Self::SetItem(item) if item.is_limit_per_household => 4,
-            _ if self.is_released() => FIRST_RULE_VERSION,
+            _ if self.is_legacy() => FIRST_RULE_VERSION,
             _ => 2,
         }
     }
@@ -307,11 +307,11 @@ impl Operation {
     }
 
     /// Returns whether the first rule version has this operation.
-    pub fn is_released(&self) -> bool {
+    pub fn is_legacy(&self) -> bool {
         match self {
-            Self::SetItem(item) => item.is_released(),
-            Self::RegisterHouseholds(households) => households.iter().all(|household| household.card.is_released()),
-            Self::RestoreAllowance { card, .. } => card.is_released(),
+            Self::SetItem(item) => item.is_legacy(),
+            Self::RegisterHouseholds(households) => households.iter().all(|household| household.card.is_legacy()),
+            Self::RestoreAllowance { card, .. } => card.is_legacy(),
             Self::SuspendDepots { .. }
             | Self::ResumeDepots { .. }
             | Self::MoveStock { .. }

@@ -8,13 +8,13 @@ use super::{Catalog, Category, Depot, Item, LateIssuePolicy, Recipient};
 use crate::{UtcOffset, layout::Layout};
 
 /// `code`, `category`, `unit`, `opening_stock`, `household_limit`, `period_days`, `is_lot_tracked` and `packs`.
-type ReleasedItem = (String, Category, String, u64, Option<u64>, Option<u16>, bool, BTreeMap<String, u64>);
+type LegacyItem = (String, Category, String, u64, Option<u64>, Option<u16>, bool, BTreeMap<String, u64>);
 /// With `name` and `period_months`.
-type ItemV2 = (ReleasedItem, Option<String>, Option<u8>);
-type ItemLayout = Layout<ReleasedItem, ItemExtension>;
-type ReleasedCatalog = (Vec<Item>, Vec<Recipient>);
-type CatalogV2 = (ReleasedCatalog, Vec<Depot>, Option<LateIssuePolicy>);
-type CatalogLayout = Layout<ReleasedCatalog, CatalogExtension>;
+type ItemV2 = (LegacyItem, Option<String>, Option<u8>);
+type ItemLayout = Layout<LegacyItem, ItemExtension>;
+type LegacyCatalog = (Vec<Item>, Vec<Recipient>);
+type CatalogV2 = (LegacyCatalog, Vec<Depot>, Option<LateIssuePolicy>);
+type CatalogLayout = Layout<LegacyCatalog, CatalogExtension>;
 
 /// The layout of rule version 2, or that of version 4 with `is_limit_per_household`.
 struct ItemExtension(ItemV2, bool);
@@ -23,7 +23,7 @@ impl Serialize for ItemExtension {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (Self(fields, is_limit_per_household), marker) = (self, &(Item::create_marker(), None, None));
         let layout = match !is_limit_per_household && fields != marker {
-            true => Layout::Released(fields),
+            true => Layout::Legacy(fields),
             false => Layout::Extended((fields, is_limit_per_household)),
         };
         layout.serialize(marker, serializer)
@@ -33,7 +33,7 @@ impl Serialize for ItemExtension {
 impl<'de> Deserialize<'de> for ItemExtension {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Ok(match Layout::deserialize((Item::create_marker(), None, None), deserializer)? {
-            Layout::Released(fields) => Self(fields, false),
+            Layout::Legacy(fields) => Self(fields, false),
             Layout::Extended((fields, is_limit_per_household)) => Self(fields, is_limit_per_household),
         })
     }
@@ -46,7 +46,7 @@ impl Serialize for CatalogExtension {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (Self(fields, utc_offset), marker) = (self, &CatalogV2::default());
         let layout = match utc_offset.is_zero() && fields != marker {
-            true => Layout::Released(fields),
+            true => Layout::Legacy(fields),
             false => Layout::Extended((fields, utc_offset)),
         };
         layout.serialize(marker, serializer)
@@ -56,7 +56,7 @@ impl Serialize for CatalogExtension {
 impl<'de> Deserialize<'de> for CatalogExtension {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Ok(match Layout::deserialize(CatalogV2::default(), deserializer)? {
-            Layout::Released(fields) => Self(fields, UtcOffset::default()),
+            Layout::Legacy(fields) => Self(fields, UtcOffset::default()),
             Layout::Extended((fields, utc_offset)) => Self(fields, utc_offset),
         })
     }
@@ -64,18 +64,18 @@ impl<'de> Deserialize<'de> for CatalogExtension {
 
 impl Item {
     /// Returns whether the item uses only fields of the first rule version.
-    pub(crate) fn is_released(&self) -> bool {
+    pub(crate) fn is_legacy(&self) -> bool {
         self.name.is_none() && self.period_months.is_none() && !self.is_limit_per_household
     }
 
-    fn into_released(self) -> ReleasedItem {
+    fn into_legacy(self) -> LegacyItem {
         let Self { code, category, unit, opening_stock, household_limit, period_days, is_lot_tracked, packs, .. } =
             self;
         (code, category, unit, opening_stock, household_limit, period_days, is_lot_tracked, packs)
     }
 
-    fn create_marker() -> ReleasedItem {
-        Self::new("", Category::Ration, "", 0).into_released()
+    fn create_marker() -> LegacyItem {
+        Self::new("", Category::Ration, "", 0).into_legacy()
     }
 }
 
@@ -84,9 +84,9 @@ impl Serialize for Item {
         if serializer.is_human_readable() {
             return Self::serialize(self, serializer);
         }
-        let (fields, marker) = (self.clone().into_released(), Self::create_marker());
-        let layout = match self.is_released() && fields != marker {
-            true => ItemLayout::Released(fields),
+        let (fields, marker) = (self.clone().into_legacy(), Self::create_marker());
+        let layout = match self.is_legacy() && fields != marker {
+            true => ItemLayout::Legacy(fields),
             false => ItemLayout::Extended(ItemExtension(
                 (fields, self.name.clone(), self.period_months),
                 self.is_limit_per_household,
@@ -103,7 +103,7 @@ impl<'de> Deserialize<'de> for Item {
         }
         let ItemExtension((fields, name, period_months), is_limit_per_household) =
             match ItemLayout::deserialize(Self::create_marker(), deserializer)? {
-                Layout::Released(fields) => ItemExtension((fields, None, None), false),
+                Layout::Legacy(fields) => ItemExtension((fields, None, None), false),
                 Layout::Extended(fields) => fields,
             };
         let (code, category, unit, opening_stock, household_limit, period_days, is_lot_tracked, packs) = fields;
@@ -125,11 +125,11 @@ impl<'de> Deserialize<'de> for Item {
 
 impl Catalog {
     /// Returns whether the catalog uses only fields of the first rule version.
-    pub(crate) fn is_released(&self) -> bool {
+    pub(crate) fn is_legacy(&self) -> bool {
         self.depots.is_empty()
             && self.late_issues.is_none()
             && self.utc_offset.is_zero()
-            && self.items.iter().all(Item::is_released)
+            && self.items.iter().all(Item::is_legacy)
     }
 }
 
@@ -139,11 +139,11 @@ impl Serialize for Catalog {
             return Self::serialize(self, serializer);
         }
         let Self { items, recipients, depots, late_issues, utc_offset } = self.clone();
-        let layout = match self.is_released() && !items.is_empty() {
-            true => CatalogLayout::Released((items, recipients)),
+        let layout = match self.is_legacy() && !items.is_empty() {
+            true => CatalogLayout::Legacy((items, recipients)),
             false => CatalogLayout::Extended(CatalogExtension(((items, recipients), depots, late_issues), utc_offset)),
         };
-        layout.serialize(ReleasedCatalog::default(), serializer)
+        layout.serialize(LegacyCatalog::default(), serializer)
     }
 }
 
@@ -152,8 +152,8 @@ impl<'de> Deserialize<'de> for Catalog {
         if deserializer.is_human_readable() {
             return Self::deserialize(deserializer);
         }
-        Ok(match CatalogLayout::deserialize(ReleasedCatalog::default(), deserializer)? {
-            Layout::Released((items, recipients)) => Self { items, recipients, ..Self::default() },
+        Ok(match CatalogLayout::deserialize(LegacyCatalog::default(), deserializer)? {
+            Layout::Legacy((items, recipients)) => Self { items, recipients, ..Self::default() },
             Layout::Extended(CatalogExtension(((items, recipients), depots, late_issues), utc_offset)) => {
                 Self { items, recipients, depots, late_issues, utc_offset }
             }

@@ -293,7 +293,7 @@ pub enum Entry {
 impl Entry {
     /// Returns the earliest rule version that has this entry.
     pub(crate) fn get_rule_version(&self) -> u32 {
-        let get_card_version = |card: Card| if card.is_released() { 1 } else { 2 };
+        let get_card_version = |card: Card| if card.is_legacy() { 1 } else { 2 };
         match *self {
             Self::Acknowledgement { .. } => 4,
             Self::DateAbstention | Self::ElapsedDay { .. } | Self::Household(_) => 4,

@@ -42,8 +42,8 @@ impl Executor<'_> {
     pub(super) fn get_own_allowance(&self, household: &Household, item: ItemIndex, date: Date) -> Option<Allowance> {
         let limit = self.catalog.get_item(item)?.get_limit(household.get_size().into())?;
         let period = self.get_period(item, date)?;
-        if self.has_released_rules() {
-            return Some(Allowance::compute_released(household, item, limit, period));
+        if self.has_legacy_rules() {
+            return Some(Allowance::compute_legacy(household, item, limit, period));
         }
         let previous_start = self.get_period(item, period.start.subtract_days(1))?.start;
         let (mut used, mut previously_used, mut redated) = (0_u64, 0_u64, 0_u64);
@@ -192,7 +192,7 @@ impl Executor<'_> {
     /// Returns the allowance that the depot's `line` of `date` used.
     pub(super) fn refund_line(&self, household: &mut Household, line: &IssuedLine, date: Date) {
         if !matches!(line.charge, Charge::Usage { .. }) {
-            return self.refund_released_line(household, line, date);
+            return self.refund_legacy_line(household, line, date);
         }
         let mut quantity = sum_quantities(&line.parcels);
         // A usage that officers cleared stays, with quantity 0, so that no other one is refunded instead.

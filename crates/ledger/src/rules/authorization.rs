@@ -129,7 +129,7 @@ impl Executor<'_> {
             return Err(AdminError::Malformed);
         }
         self.check_nonce(proposal.nonce)?;
-        if self.has_released_rules() && !proposal.operation.is_released() {
+        if self.has_legacy_rules() && !proposal.operation.is_legacy() {
             return Err(AdminError::NewerRulesRequired);
         }
         let (decision, subjects) =
@@ -153,7 +153,7 @@ impl Executor<'_> {
 
     pub(super) fn apply_or_schedule(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
         let is_date_reached =
-            !self.has_released_rules() && proposal.get_effective_date().is_some_and(|date| date <= self.globals.date);
+            !self.has_legacy_rules() && proposal.get_effective_date().is_some_and(|date| date <= self.globals.date);
         if !self.has_version_4_rules() {
             self.check_never_rejected(proposal)?;
         }

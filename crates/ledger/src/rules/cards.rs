@@ -39,7 +39,7 @@ impl Executor<'_> {
             let (sequence, epoch) = (Some(self.depot_record.next_sequence), self.settings.get_epoch());
             self.transaction.put(old_card, &ReplacementOrigin { sequence, epoch, is_undone: false });
         }
-        if !self.has_released_rules() {
+        if !self.has_legacy_rules() {
             let limit = self.settings.depot_limits.daily_replacement_count;
             if self.increment_activity(|activity| &mut activity.replacement_count) > limit {
                 return Err(Rejection::DailyReplacementLimit(limit));

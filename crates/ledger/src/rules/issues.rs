@@ -154,10 +154,10 @@ impl Executor<'_> {
         let is_new_record = record.is_none();
         let mut household = record.unwrap_or(Household::create_unregistered(self.depot));
         let mut charges = Vec::with_capacity(lines.len());
-        if self.has_released_rules() {
+        if self.has_legacy_rules() {
             for line in lines {
                 self.check_allowance(&household, line, line.quantity)?;
-                charges.push(self.add_released_usage(&mut household, line));
+                charges.push(self.add_legacy_usage(&mut household, line));
             }
         } else {
             if late_date.is_none() {
@@ -174,7 +174,7 @@ impl Executor<'_> {
         }
         // Items without a limit are recorded in case officers add one, but never cause a rejection for lack of quota.
         if !lines.iter().any(|line| self.has_limit(line.item))
-            && (self.has_released_rules() || is_new_record && !self.has_card_quota())
+            && (self.has_legacy_rules() || is_new_record && !self.has_card_quota())
         {
             return Ok(vec![Charge::None; lines.len()]);
         }
@@ -229,7 +229,7 @@ impl Executor<'_> {
     /// Adds what remains of each item to a rejection for lack of allowance or of usable stock.
     fn add_remainders(&mut self, mut cause: Rejection, card: Option<CardNumber>, lines: &[Line]) -> Rejection {
         use Rejection::{ExpiredLot, HeldLot, HouseholdLimit, InsufficientStock, RecalledLot};
-        if self.has_released_rules()
+        if self.has_legacy_rules()
             || !matches!(
                 cause,
                 HouseholdLimit { .. } | InsufficientStock(_) | ExpiredLot { .. } | RecalledLot(_) | HeldLot { .. }

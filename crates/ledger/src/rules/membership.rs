@@ -100,14 +100,14 @@ impl Executor<'_> {
     pub(super) fn change_committee(&mut self, operation: &Operation) -> Result<(), AdminError> {
         // The state has the error of a dropped operation, so the first rule version keeps its order of checks.
         if let Operation::ReplaceKey { depot, key, .. } = operation
-            && self.has_released_rules()
+            && self.has_legacy_rules()
             && !self.committee.members().contains(*depot)
         {
             key.verify()?;
             return Err(CommitteeError::NotMember(*depot).into());
         }
         let committee = operation.derive_committee(&self.committee)?;
-        if !self.has_released_rules() && committee.public_keys() != self.committee.public_keys() {
+        if !self.has_legacy_rules() && committee.public_keys() != self.committee.public_keys() {
             check_no_negation(committee.public_keys(), "depot")?;
         }
         self.update_suspensions(operation)?;

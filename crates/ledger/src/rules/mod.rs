@@ -19,6 +19,7 @@ mod history;
 mod household_changes;
 mod issues;
 mod last_counts;
+mod legacy;
 mod loads;
 mod lot_holds;
 mod lots;
@@ -34,7 +35,6 @@ mod reclassification;
 mod register;
 mod register_history;
 mod registration;
-mod released;
 mod reversal;
 mod settings;
 mod stock;
@@ -180,7 +180,7 @@ pub(crate) fn create_genesis_state(genesis: &Genesis) -> State {
     (0..parameters.households.len().div_ceil(REGISTRATIONS_PER_COMMIT)).fold(state, |state, _| {
         let mut executor = Executor::new(&state, genesis.chain_id(), 0, &scheme);
         for registration in registrations.by_ref().take(REGISTRATIONS_PER_COMMIT) {
-            let id = match executor.has_released_rules() {
+            let id = match executor.has_legacy_rules() {
                 true => executor.ensure_card_id(registration.card),
                 false => executor.assign_register_index(registration.card),
             };
@@ -240,7 +240,7 @@ impl<'a> Executor<'a> {
         }
         self.collect_expired_households(entry_count);
         self.delete_expired_changes(entry_count);
-        if !self.has_released_rules() {
+        if !self.has_legacy_rules() {
             match self.has_version_4_rules() {
                 true => self.start_block_date(block),
                 false => self.record_legacy_date_reports(block),
@@ -263,7 +263,7 @@ impl<'a> Executor<'a> {
         self.apply_scheduled_operations();
         self.admit_ready_wave();
         let is_committee_changed = !Arc::ptr_eq(&self.committee, &self.parent.committee);
-        if !self.has_released_rules() {
+        if !self.has_legacy_rules() {
             if is_committee_changed && self.has_version_4_rules() {
                 self.advance_date(self.get_date_record());
             } else if is_committee_changed {
@@ -291,7 +291,7 @@ impl<'a> Executor<'a> {
         self.depot = depot;
         self.depot_record = self.transaction.get(depot).unwrap_or_default();
         self.has_failed_authorization = false;
-        if !self.has_released_rules() {
+        if !self.has_legacy_rules() {
             let CalendarRecord { reports } = self.transaction.get(()).unwrap_or_default();
             self.reported_date = reports.get(&depot).copied().unwrap_or_default();
         }
@@ -311,7 +311,7 @@ impl<'a> Executor<'a> {
 
     fn dispatch_entry(&mut self, encoded_entry: &EncodedEntry) -> Result<(), Rejection> {
         let (entry, submitter) = (encoded_entry.decode(), encoded_entry.get_submitter());
-        if self.has_released_rules() && submitter.is_some()
+        if self.has_legacy_rules() && submitter.is_some()
             || self.has_frozen_rules() && encoded_entry.has_facts()
             || entry.get_rule_version() > self.parent.rule_version
         {
@@ -372,7 +372,7 @@ impl<'a> Executor<'a> {
                 Ok(())
             }
             Entry::Admin(fragment) => Ok(self.execute_fragment(fragment)?),
-            Entry::Calendar { date } if self.has_released_rules() => {
+            Entry::Calendar { date } if self.has_legacy_rules() => {
                 self.record_legacy_date_report(self.depot, date);
                 Ok(())
             }
@@ -429,7 +429,7 @@ impl<'a> Executor<'a> {
     }
 
     /// Returns whether the block has the rules of release 0.1.0, whose results must never change.
-    fn has_released_rules(&self) -> bool {
+    fn has_legacy_rules(&self) -> bool {
         self.parent.rule_version == FIRST_RULE_VERSION
     }
 

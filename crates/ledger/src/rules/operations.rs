@@ -18,12 +18,12 @@ const MAX_RECALLED_LOTS: usize = 256;
 impl Executor<'_> {
     pub(super) fn apply_operation(&mut self, operation: &Operation) -> Result<(), AdminError> {
         match operation {
-            Operation::SetItem(item) if self.has_released_rules() => self.set_item(item)?,
+            Operation::SetItem(item) if self.has_legacy_rules() => self.set_item(item)?,
             Operation::SetItem(item) => self.set_item(&self.catalog.complete_item(item))?,
             Operation::SetRation { item, household_limit, period_days } => {
                 let mut item = self.catalog.items[usize::from(self.find_item(item)?)].clone();
                 item.household_limit = *household_limit;
-                if self.has_released_rules() || household_limit.is_none() || period_days.is_some() {
+                if self.has_legacy_rules() || household_limit.is_none() || period_days.is_some() {
                     (item.period_days, item.period_months) = (*period_days, None);
                 }
                 self.set_item(&item)?;
@@ -143,7 +143,7 @@ impl Executor<'_> {
     /// Returns whether an item's unit and lot tracking can no longer be corrected, because a depot has held it.
     fn is_item_fixed(&self, item: ItemIndex) -> bool {
         let mut depots = 0..self.committee.node_count() as NodeIndex;
-        self.has_released_rules() || depots.any(|depot| self.transaction.get_size::<Stock>((depot, item)) > 0)
+        self.has_legacy_rules() || depots.any(|depot| self.transaction.get_size::<Stock>((depot, item)) > 0)
     }
 
     /// An officer for whom `names` has none keeps the name that their key has had. Pending proposals are dropped,
@@ -152,7 +152,7 @@ impl Executor<'_> {
         let public_keys = keys.iter().map(|key| key.verify()).collect::<Result<_, _>>()?;
         let officers = Officers { threshold, public_keys };
         officers.validate()?;
-        if !self.has_released_rules() {
+        if !self.has_legacy_rules() {
             check_no_negation(&officers.public_keys, "officer")?;
         }
         if officers.public_keys.is_empty() {
@@ -221,7 +221,7 @@ impl Executor<'_> {
             {
                 return Err(AdminError::Invalid(format!("unit and is_lot_tracked of {} cannot change", old_item.code)));
             }
-            if !self.has_released_rules() {
+            if !self.has_legacy_rules() {
                 if ![0, old_item.opening_stock].contains(&item.opening_stock) {
                     return Err(AdminError::Invalid(format!("opening_stock of {} cannot change", old_item.code)));
                 }

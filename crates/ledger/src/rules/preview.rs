@@ -39,8 +39,8 @@ impl Executor<'_> {
     /// Returns the state that rule version 4 would start from.
     pub fn preview_upgrade(mut self) -> State {
         self.rule_version = 4;
-        if self.has_released_rules() {
-            self.migrate_released_state();
+        if self.has_legacy_rules() {
+            self.migrate_legacy_state();
         }
         self.transaction.put((), &self.create_upgrade_start());
         self.commit_state()

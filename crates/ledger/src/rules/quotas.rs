@@ -117,7 +117,7 @@ impl Executor<'_> {
     }
 
     fn is_expired(&self, mut household: Household) -> bool {
-        if self.has_released_rules() {
+        if self.has_legacy_rules() {
             let mut allowances = household.usages.iter().filter_map(|usage| self.get_allowance(&household, usage.item));
             return allowances.all(|allowance| allowance.used == 0);
         }

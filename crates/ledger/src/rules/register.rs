@@ -160,24 +160,24 @@ impl Executor<'_> {
     pub(super) fn register_household(&mut self, card: CardNumber, registration: &Registration) {
         let Registration { size, mut home_depot, .. } = *registration;
         let current_card = self.find_current_card(card);
-        if self.has_released_rules() && current_card != card {
+        if self.has_legacy_rules() && current_card != card {
             return;
         }
         let record = self.get_household(current_card);
         match record.as_ref().map(|household| household.status) {
             Some(HouseholdStatus::Registered { home_depot: previous_depot, .. }) => {
-                home_depot = home_depot.or(previous_depot.filter(|_| !self.has_released_rules()));
+                home_depot = home_depot.or(previous_depot.filter(|_| !self.has_legacy_rules()));
             }
             previous_status => {
                 if let Some(HouseholdStatus::Unregistered { sponsor }) = previous_status {
                     self.release_card_quota(sponsor);
                 }
-                self.globals.is_register_required |= self.has_released_rules() && self.globals.registered_count == 0;
+                self.globals.is_register_required |= self.has_legacy_rules() && self.globals.registered_count == 0;
                 self.globals.registered_count += 1;
             }
         }
         // Suspending one card must not lock out all others, and officers' own choice stands.
-        if !self.has_released_rules() && size > 0 && !self.settings.is_register_choice_made {
+        if !self.has_legacy_rules() && size > 0 && !self.settings.is_register_choice_made {
             self.set_register_required(true);
         }
         let status = HouseholdStatus::Registered { size, home_depot, replacement_count: 0 };
@@ -206,7 +206,7 @@ impl Executor<'_> {
 
     pub(super) fn set_register_required(&mut self, is_required: bool) {
         self.globals.is_register_required = is_required;
-        if !self.has_released_rules() {
+        if !self.has_legacy_rules() {
             std::sync::Arc::make_mut(&mut self.settings).is_register_choice_made = true;
         }
     }
@@ -224,7 +224,7 @@ impl Executor<'_> {
 
     pub(super) fn restore_allowance(&mut self, card: Card, item: ItemIndex) -> Result<(), AdminError> {
         let (id, mut household) = self.find_household(card)?;
-        if self.has_released_rules() {
+        if self.has_legacy_rules() {
             household.usages.retain(|usage| usage.item != item);
         } else {
             let own_allowance = self.get_own_allowance(&household, item, self.globals.date);
@@ -248,7 +248,7 @@ impl Executor<'_> {
     /// Returns the household that an operation names by its present or, after the first rule version, a replaced card.
     fn find_household(&self, card: Card) -> Result<(CardNumber, Household), AdminError> {
         let id =
-            self.find_card_id(card).map(|id| if self.has_released_rules() { id } else { self.find_current_card(id) });
+            self.find_card_id(card).map(|id| if self.has_legacy_rules() { id } else { self.find_current_card(id) });
         let record = id.and_then(|id| Some((id, self.get_household(id)?)));
         record.ok_or_else(|| AdminError::Invalid(format!("card {card} has no active household record")))
     }
@@ -259,15 +259,15 @@ impl Executor<'_> {
 
     /// Returns the household of `record`, with the dates of the first rule version corrected.
     pub fn read_household(&self, record: CardRecord) -> Option<Household> {
-        let is_released = matches!(record, CardRecord::Released(_));
+        let is_legacy = matches!(record, CardRecord::Legacy(_));
         let mut household = record.into_household()?;
         household.usages.retain_mut(|usage| {
             // In a converted record, only a usage of that version can have a date in the future.
             let is_future =
                 || (usage.ordinal, usage.epoch) == (None, 0) && self.settings.correct_date(usage) > self.globals.date;
-            !(is_released || is_future())
+            !(is_legacy || is_future())
                 || self
-                    .correct_released_date(usage.item, usage.collection.date)
+                    .correct_legacy_date(usage.item, usage.collection.date)
                     .map(|date| usage.collection.date = date)
                     .is_some()
         });
@@ -275,8 +275,8 @@ impl Executor<'_> {
     }
 
     pub(super) fn put_household(&mut self, card: CardNumber, mut household: Household) {
-        if self.has_released_rules() {
-            self.transaction.put(card, &CardRecord::Released(household));
+        if self.has_legacy_rules() {
+            self.transaction.put(card, &CardRecord::Legacy(household));
         } else {
             self.compact_usages(&mut household);
             self.transaction.put(card, &CardRecord::Active(household));

@@ -219,7 +219,7 @@ impl RegisterHistory {
             known_nonces = results.iter().map(|(_, result)| result.nonce).collect();
             // A new card inherits its id from the card that it replaces.
             let mut records = Vec::from_iter(executor.transaction.scan_writes(0..=CardNumber::MAX));
-            records.sort_by_key(|(_, record)| matches!(record, CardRecord::Released(_) | CardRecord::Active(_)));
+            records.sort_by_key(|(_, record)| matches!(record, CardRecord::Legacy(_) | CardRecord::Active(_)));
             let last_entry = step_index.checked_sub(1).and_then(|index| entries.get(index));
             let replacement_time =
                 last_entry.filter(|it| matches!(it.entry, Entry::ReplaceCard { .. })).map(|it| it.time);
@@ -344,9 +344,7 @@ fn convert_record(card: CardNumber, record: CardRecord) -> CardState {
         home_depot: household.get_home_depot(),
     };
     match record {
-        CardRecord::Released(household) | CardRecord::Active(household) => {
-            CardState::Held(convert_household(household))
-        }
+        CardRecord::Legacy(household) | CardRecord::Active(household) => CardState::Held(convert_household(household)),
         CardRecord::Replaced { new_card, .. } => CardState::Replaced(new_card),
         CardRecord::Withdrawn { old_card } => CardState::Withdrawn(old_card),
     }

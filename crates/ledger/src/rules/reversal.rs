@@ -13,7 +13,7 @@ const MAX_UNDO_LOG_BYTES: usize = 54 * 1024;
 /// From rule version 3, the log grows up to [`MAX_EXTENDED_UNDO_LOG_BYTES`] to hold this many entries.
 const MIN_UNDO_LOG_ENTRIES: u64 = 2000;
 const MAX_EXTENDED_UNDO_LOG_BYTES: usize = 128 * 1024;
-const RELEASED_MAX_UNDO_LOG_BYTES: usize = 48 * 1024;
+const LEGACY_MAX_UNDO_LOG_BYTES: usize = 48 * 1024;
 /// What the trie spends on a record beside its value.
 const RECORD_OVERHEAD_BYTES: usize = 10;
 /// Eviction frees this much beyond the excess, so that the log's oldest leaf is not rewritten for every entry.
@@ -87,7 +87,7 @@ impl Executor<'_> {
             UndoRecord::Receive { item, parcel } => {
                 let parcels = self.apply_expiry_changes(sequence, item, &[parcel])?;
                 if self.has_frozen_rules() {
-                    self.check_not_counted_by_released_rules(sequence, item, false)?;
+                    self.check_not_counted_by_legacy_rules(sequence, item, false)?;
                     self.check_not_counted(sequence, item, &parcels, false)?;
                 }
                 self.remove_parcels(item, &parcels, Cause::create_reversal(MovementKind::Receive))
@@ -137,7 +137,7 @@ impl Executor<'_> {
     }
 
     fn put_undo_record(&mut self, sequence: u64, record: &UndoRecord) {
-        let max_bytes = if self.has_released_rules() { RELEASED_MAX_UNDO_LOG_BYTES } else { MAX_UNDO_LOG_BYTES };
+        let max_bytes = if self.has_legacy_rules() { LEGACY_MAX_UNDO_LOG_BYTES } else { MAX_UNDO_LOG_BYTES };
         let first_kept_sequence = match self.has_version_3_rules() {
             true => self.depot_record.next_sequence.saturating_sub(MIN_UNDO_LOG_ENTRIES),
             false => u64::MAX,
@@ -175,7 +175,7 @@ impl Executor<'_> {
         kind: MovementKind,
     ) -> Result<(), Rejection> {
         if self.has_frozen_rules() {
-            self.check_not_counted_by_released_rules(sequence, item, true)?;
+            self.check_not_counted_by_legacy_rules(sequence, item, true)?;
             self.check_not_counted(sequence, item, parcels, true)?;
         }
         let parcels = self.apply_expiry_changes(sequence, item, parcels)?;

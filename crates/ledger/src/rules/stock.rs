@@ -106,7 +106,7 @@ impl Executor<'_> {
         }
         for mut parcel in parcels.iter().cloned() {
             // The first rule version gives all stock of a lot code the earlier of two expiry dates.
-            if self.has_released_rules()
+            if self.has_legacy_rules()
                 && let Some(index) = stock.parcels.iter().position(|held| held.lot_code() == parcel.lot_code())
             {
                 let held_parcel = stock.parcels.remove(index);

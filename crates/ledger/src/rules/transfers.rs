@@ -63,7 +63,7 @@ impl Executor<'_> {
         loss_reason: Option<ReasonCode>,
     ) -> Result<(), Rejection> {
         let delivered = self.take_line(line, sender, named_waybill)?;
-        let (mut lost, closes_all_lots) = (Vec::new(), self.has_released_rules());
+        let (mut lost, closes_all_lots) = (Vec::new(), self.has_legacy_rules());
         if let Some(number) = named_waybill.filter(|_| loss_reason.is_some())
             && let Some(shipment) = self.get_shipment(sender, number)
         {
@@ -134,11 +134,11 @@ impl Executor<'_> {
         // The record of an earlier reversal of the remainder may be evicted, but the returned goods show it.
         let may_be_reversed =
             self.has_version_3_rules() && shipment.lines.iter().any(|line| line.returned_quantity > 0);
-        if self.has_released_rules() || self.committee.members().contains(shipment.receiver) || may_be_reversed {
+        if self.has_legacy_rules() || self.committee.members().contains(shipment.receiver) || may_be_reversed {
             check_complete(number, &shipment, &cargos)?;
         }
-        if self.has_released_rules() {
-            self.check_not_counted_by_released_rules(number, cargos[0].item, true)?;
+        if self.has_legacy_rules() {
+            self.check_not_counted_by_legacy_rules(number, cargos[0].item, true)?;
         } else {
             cargos
                 .iter()
@@ -276,7 +276,7 @@ impl Executor<'_> {
                 return Err(Rejection::TransitQuotaExceeded(MAX_TRANSIT_PARCELS));
             }
         }
-        if self.has_released_rules() {
+        if self.has_legacy_rules() {
             self.transaction.put((sender, number), &WaybillRoute(((shipment.receiver, sender), cargos[0].item)));
         } else {
             self.transaction.put((sender, number), &shipment);
@@ -295,7 +295,7 @@ impl Executor<'_> {
         lost: Vec<Cargo>,
         loss_reason: Option<ReasonCode>,
     ) -> Result<(), Rejection> {
-        if !self.has_released_rules()
+        if !self.has_legacy_rules()
             && lost.is_empty()
             && delivered.iter().all(|cargo| cargo.parcels.is_empty())
             && let Some(cargo) = delivered.first()
@@ -315,7 +315,7 @@ impl Executor<'_> {
         lost.iter().for_each(|cargo| {
             self.record_parcels(cargo.item, &cargo.parcels, -1, create_cause(TransitLoss, sender, false))
         });
-        if !self.has_released_rules() {
+        if !self.has_legacy_rules() {
             let (destination, receiver) = (Destination::ReceiverStock, self.depot);
             self.record_settlement(Settlement { destination, sender, receiver, delivered, lost }, loss_reason);
         }

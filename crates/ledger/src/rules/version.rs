@@ -6,7 +6,7 @@ use slotledger_crypto::NodeIndex;
 
 use super::Executor;
 use crate::{
-    state::{FragmentRecord, Globals, ReleasedProposalCount, RuleVersion, Settings, WaybillRoute},
+    state::{FragmentRecord, Globals, LegacyProposalCount, RuleVersion, Settings, WaybillRoute},
     version::parse_announcement,
 };
 
@@ -32,17 +32,17 @@ impl Executor<'_> {
         if version > self.rule_version {
             self.rule_version = version;
             self.transaction.put((), &RuleVersion(version));
-            if self.has_released_rules() {
-                self.migrate_released_state();
+            if self.has_legacy_rules() {
+                self.migrate_legacy_state();
             }
         }
     }
 
     /// Households are converted when they are next written, so that this block is no slower than others.
-    pub(super) fn migrate_released_state(&mut self) {
+    pub(super) fn migrate_legacy_state(&mut self) {
         self.settings = Arc::new(Settings::new(&self.globals));
         if self.rule_version >= 3 {
-            self.transaction.put((), &ReleasedProposalCount(self.globals.next_nonce));
+            self.transaction.put((), &LegacyProposalCount(self.globals.next_nonce));
         }
         let routes = Vec::from_iter(self.transaction.scan::<WaybillRoute>((0, 0)..=(NodeIndex::MAX, u64::MAX)));
         for (id @ (sender, number), _) in routes {

@@ -177,7 +177,7 @@ impl Executor<'_> {
                 return Err(Rejection::TooManyWaybills(MAX_CONFIRMED_WAYBILLS));
             }
             // Only the receiver knows which lot a part of several lots is.
-            if !self.has_released_rules()
+            if !self.has_legacy_rules()
                 && line.lot.is_none()
                 && (1..sum_quantities(&waybill.parcels)).contains(&missing_quantity)
                 && waybill.parcels.windows(2).any(|pair| pair[0].lot_code() != pair[1].lot_code())

@@ -21,7 +21,7 @@ const MIXED_SUM_ORDINAL: u16 = u16::MAX;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum CardRecord {
     /// A household as the first rule version stores it.
-    Released(Household),
+    Legacy(Household),
     Replaced {
         new_card: CardNumber,
         depot: NodeIndex,
@@ -135,7 +135,7 @@ impl Usage {
 impl CardRecord {
     pub fn into_household(self) -> Option<Household> {
         match self {
-            Self::Released(household) | Self::Active(household) => Some(household),
+            Self::Legacy(household) | Self::Active(household) => Some(household),
             Self::Replaced { .. } | Self::Withdrawn { .. } => None,
         }
     }

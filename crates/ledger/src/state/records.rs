@@ -70,7 +70,7 @@ define_tables! {
     SaltSeed: (),
     ExpiryLog: NodeIndex,
     DisabledLateIssues: (),
-    ReleasedProposalCount: (),
+    LegacyProposalCount: (),
     AppliedProposal: (u64, u32),
     DateHistory: (),
     ItemHistory: ItemIndex,
@@ -430,7 +430,7 @@ pub(crate) struct WaybillEpochs(pub Vec<(u64, u32)>);
 
 /// A [`ScheduledProposal`] with a lower nonce was signed for the first rule version. It exists if version 3 followed that.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ReleasedProposalCount(pub u64);
+pub(crate) struct LegacyProposalCount(pub u64);
 
 /// A proposal whose effective date was reached, with the identifier of its [`ScheduledProposal`].
 #[derive(Debug, Serialize, Deserialize)]

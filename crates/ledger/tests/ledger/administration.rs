@@ -220,7 +220,7 @@ fn pack_that_is_another_spelling_of_a_unit_is_rejected() {
 
 #[test]
 fn rule_version_1_drops_a_key_for_a_removed_depot_with_the_error_of_its_release() {
-    let mut fixture = Fixture::with_released_rules();
+    let mut fixture = Fixture::with_legacy_rules();
     let rotation = seal_rotation(&fixture.ledger.committee().remove_depot(4).unwrap());
     fixture.submit_operation(Operation::RemoveDepot { depot: 4, rotation: rotation.clone() }).unwrap();
     let error =

@@ -112,7 +112,7 @@ fn shared_executions_equal_separate_ones() {
 /// A change to these hashes is a change of format: stored ledgers and archives would no longer verify.
 #[test]
 fn hashes_are_stable() {
-    let mut fixture = Fixture::with_released_rules();
+    let mut fixture = Fixture::with_legacy_rules();
     fixture.commit_entries(Workload::new(DEPOT_COUNT, 1).take(1000));
     fixture.apply_operation(serde_json::json!({"register_households": [{"card": 1, "size": 3}]}));
     let hashes = [fixture.ledger.chain_id(), fixture.ledger.state_root(), fixture.ledger.block_hash()];

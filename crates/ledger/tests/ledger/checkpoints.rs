@@ -17,7 +17,7 @@ use crate::{
 
 /// Returns a state of several units and its stream.
 fn create_state() -> (Ledger, Vec<u8>) {
-    let mut fixture = Fixture::with_released_rules();
+    let mut fixture = Fixture::with_legacy_rules();
     let rice = fixture.ledger.catalog().find_item("rice").unwrap();
     let issues = (0..1500_u64).map(|index| {
         let lines = vec![Line { item: rice, quantity: 1 + index % 3, lot: None }];

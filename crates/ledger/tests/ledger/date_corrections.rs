@@ -141,7 +141,7 @@ fn deleted_collections_stay_missing_after_another_period_or_date() {
 
 #[test]
 fn collection_under_a_mistyped_year_of_rule_version_1_counts_in_no_later_period() {
-    let mut fixture = Fixture::with_released_rules();
+    let mut fixture = Fixture::with_legacy_rules();
     fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 1}]}));
     fixture.set_day(365);
     fixture.assert_applied(0, create_issue(1, 50));

@@ -100,8 +100,8 @@ fn operation_is_dropped_if_it_may_undo_a_change_from_before_the_upgrade() {
 fn operation_that_was_rejected_as_too_new_never_applies_later() {
     let update = json!({"update": {"set_ration": {"item": "rice", "household_limit": 20}}});
     for (mut fixture, operation) in [
-        (Fixture::with_released_rules(), json!({"set_late_issues": {"max_monthly_count": 1}})),
-        (Fixture::with_released_rules(), json!({"register_households": [{"card": "SV-1", "size": 2}]})),
+        (Fixture::with_legacy_rules(), json!({"set_late_issues": {"max_monthly_count": 1}})),
+        (Fixture::with_legacy_rules(), json!({"register_households": [{"card": "SV-1", "size": 2}]})),
         (Fixture::with_rule_version(2), update),
     ] {
         let proposal = sign_operation(&fixture, operation.clone());
@@ -117,7 +117,7 @@ fn operation_that_was_rejected_as_too_new_never_applies_later() {
 #[test]
 fn operation_that_its_rule_version_accepts_may_be_signed_before_the_upgrade() {
     for (mut fixture, operation) in [
-        (Fixture::with_released_rules(), json!({"register_households": [{"card": 1, "size": 2}]})),
+        (Fixture::with_legacy_rules(), json!({"register_households": [{"card": 1, "size": 2}]})),
         (Fixture::with_rule_version(2), json!({"register_households": [{"card": "SV-1", "size": 2}]})),
         (Fixture::with_rule_version(2), json!({"set_late_issues": {"max_monthly_count": 1}})),
     ] {
@@ -131,7 +131,7 @@ fn operation_that_its_rule_version_accepts_may_be_signed_before_the_upgrade() {
 fn operation_that_earlier_rules_rejected_never_applies_under_version_4() {
     for rule_versions in [&[4][..], &[3, 4]] {
         for effective_day in [None, Some(30)] {
-            let mut fixture = Fixture::with_released_rules();
+            let mut fixture = Fixture::with_legacy_rules();
             let Proposal { nonce, operation, .. } = sign_operation(&fixture, json!({"set_late_issues": {}})).proposal;
             let effective_height =
                 effective_day.map_or(0, |day| Proposal::encode_effective_date(fixture.get_date(day)));

@@ -79,7 +79,7 @@ impl Fixture {
         Self::from_parameters(create_parameters_for(depot_count))
     }
 
-    pub fn with_released_rules() -> Self {
+    pub fn with_legacy_rules() -> Self {
         let genesis: Genesis = serde_json::from_str(include_str!("../../testdata/release-0.1.0/genesis.json")).unwrap();
         Self::from_parameters(GenesisParameters { households: Vec::new().into(), ..genesis.parameters().clone() })
     }

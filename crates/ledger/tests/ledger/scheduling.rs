@@ -259,7 +259,7 @@ fn unit_cannot_change_under_a_pending_receipt() {
 
 #[test]
 fn operations_scheduled_under_rule_version_1_keep_their_meaning_under_version_3() {
-    let mut fixture = Fixture::with_released_rules();
+    let mut fixture = Fixture::with_legacy_rules();
     fixture.apply_operation(json!({"register_households": [{"card": 1, "size": 2, "home_depot": 3}]}));
     for operation in [
         json!({"set_item": {"code": "rice", "category": "ration", "unit": "kg", "packs": {"sack": 50}}}),
@@ -397,7 +397,7 @@ fn corrected_date_keeps_a_first_limit_of_which_officers_have_set_one_field() {
 
 #[test]
 fn period_of_the_upgrade_from_rule_version_1_is_taken_back() {
-    let mut fixture = Fixture::with_released_rules();
+    let mut fixture = Fixture::with_legacy_rules();
     fixture.set_day(3);
     fixture.assert_applied(0, create_issue(1, 50));
     fixture.announce_latest_rules();

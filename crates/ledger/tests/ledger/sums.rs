@@ -38,7 +38,7 @@ fn undo_depots_returns_only_the_named_depot_share() {
 
 #[test]
 fn undo_depots_splits_the_sums_of_rule_version_1() {
-    let mut fixture = Fixture::with_released_rules();
+    let mut fixture = Fixture::with_legacy_rules();
     for (depot, card, quantity) in [(0, 1, 49), (4, 1, 1), (4, 2, 45), (0, 2, 5)] {
         fixture.assert_applied(depot, create_issue(card, quantity));
     }
@@ -52,7 +52,7 @@ fn undo_depots_splits_the_sums_of_rule_version_1() {
 
 #[test]
 fn undo_depots_is_rejected_if_the_share_is_no_longer_recorded() {
-    let mut fixture = Fixture::with_released_rules();
+    let mut fixture = Fixture::with_legacy_rules();
     fixture.commit_requests(
         4,
         &Vec::from_iter((0..4000).map(|card| serde_json::from_value(create_issue(card, 1)).unwrap())),

@@ -91,7 +91,7 @@ impl Valley {
 
     /// Returns a valley with `rule_version`, which may be the first.
     pub fn with_rule_version(rule_version: u32) -> Self {
-        if rule_version == 1 { Fixture::with_released_rules() } else { Fixture::with_rule_version(rule_version) }.into()
+        if rule_version == 1 { Fixture::with_legacy_rules() } else { Fixture::with_rule_version(rule_version) }.into()
     }
 
     pub fn get_rice(&self, depot: NodeIndex) -> u64 {

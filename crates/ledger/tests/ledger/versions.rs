@@ -92,7 +92,7 @@ fn ledger_of_rule_version_2_reaches_the_latest_rules_by_announcements() {
 #[test]
 fn new_rules_start_after_the_block_in_which_a_quorum_has_announced() {
     assert_eq!(Fixture::new().ledger.rule_version(), RULE_VERSION);
-    let mut fixture = Fixture::with_released_rules();
+    let mut fixture = Fixture::with_legacy_rules();
     for depot in 0..5 {
         assert_eq!(fixture.ledger.rule_version(), 1);
         let entry = RuleAnnouncer::default().poll_entry(&fixture.ledger, depot, 0).unwrap().decode();
@@ -117,7 +117,7 @@ fn software_without_the_active_rules_executes_no_block() {
 
 #[test]
 fn announcement_waits_for_an_incomplete_operation_until_the_timeout() {
-    let (mut fixture, mut announcer) = (Fixture::with_released_rules(), RuleAnnouncer::default());
+    let (mut fixture, mut announcer) = (Fixture::with_legacy_rules(), RuleAnnouncer::default());
     for (index, monotonic_us) in [(0, 0), (1, 200_000_000)] {
         fixture.commit_entries([(0, Entry::Admin(Fragment { index, last_index: 5, data: vec![1] }))]);
         assert_eq!(announcer.poll_entry(&fixture.ledger, 0, monotonic_us), None);
@@ -127,7 +127,7 @@ fn announcement_waits_for_an_incomplete_operation_until_the_timeout() {
 
 #[test]
 fn first_version_refuses_what_the_released_software_cannot_read() {
-    let mut fixture = Fixture::with_released_rules();
+    let mut fixture = Fixture::with_legacy_rules();
     let request = serde_json::from_value(create_issue(1_u64 << 32, 1)).unwrap();
     assert!(matches!(fixture.ledger.resolve_request(&request), Err(RequestError::NewerRulesRequired(_, 2))));
     let outcome = fixture.ledger.predict_outcome(0, &request.resolve(fixture.ledger.catalog()).unwrap());

@@ -8,7 +8,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::json;
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_http_api::{EntryReply, EntryStatus, Verdict};
 use slotledger_ledger::EntryRequest;
 use slotledger_replica::{Admitted, Attempt, Draft, StaleReason, Store, Submission, View};
@@ -175,7 +175,7 @@ pub(super) async fn get_submission(
     Ok((reading.get_height_header(), Json(reply)))
 }
 
-async fn wait_for_sync(shared: &Shared, ticket: Ticket) -> Result<(), Problem> {
+async fn wait_for_sync(shared: &Shared, ticket: SubmissionNumber) -> Result<(), Problem> {
     let mut views = shared.view.subscribe();
     let view = views.wait_for(|view| view.last_ticket >= ticket || view.is_disk_blocked).await;
     view.is_ok_and(|view| view.last_ticket >= ticket)

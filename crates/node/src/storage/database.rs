@@ -4,7 +4,7 @@ use std::path::Path;
 
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension};
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Genesis, Ledger};
 
@@ -108,7 +108,7 @@ pub(super) fn read_version(connection: &Connection, genesis: &Genesis, depot: No
 
 /// Returns a pending submission whose entry a stored block has, and which the node would thus send again. Release 0.2.0
 /// could leave such a database after a failed sync.
-pub(super) fn find_committed_pending_ticket(connection: &Connection) -> Result<Option<Ticket>, StorageFault> {
+pub(super) fn find_committed_pending_ticket(connection: &Connection) -> Result<Option<SubmissionNumber>, StorageFault> {
     let query = "SELECT ticket FROM (SELECT ticket FROM effects ORDER BY sequence DESC LIMIT ?1)
                  WHERE ticket IN (SELECT ticket FROM submissions WHERE is_pending)";
     Ok(connection.query_row(query, [CHECKED_ENTRY_COUNT], |row| row.get(0)).optional()?)

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Params, Statement, Transaction};
 use serde_json::value::RawValue;
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_crypto::Digest;
 use slotledger_ledger::{
     Card, CommitteeChange, Date, EncodedEntry, Header, ItemHistory, ItemIndex, Ledger, Movement, PastEntry,
@@ -180,7 +180,7 @@ impl Reader {
     /// Returns the submission with `ticket`, which an index yielded, and checks that it `is_expected`.
     fn get_indexed_submission(
         &self,
-        ticket: Ticket,
+        ticket: SubmissionNumber,
         is_expected: impl Fn(&Submission) -> bool,
     ) -> Result<Submission, StorageError> {
         run_in_directory(&self.directory, || {
@@ -219,7 +219,7 @@ impl Store for Reader {
         })
     }
 
-    fn get_last_ticket(&self) -> Result<Ticket, StorageError> {
+    fn get_last_ticket(&self) -> Result<SubmissionNumber, StorageError> {
         Ok(self.query_value("SELECT ticket FROM submissions ORDER BY ticket DESC LIMIT 1", [])?.unwrap_or(0))
     }
 
@@ -281,7 +281,7 @@ impl Store for Reader {
         ledger: &Ledger,
         card: Option<Card>,
         item: Option<ItemIndex>,
-    ) -> Result<Option<Ticket>, StorageError> {
+    ) -> Result<Option<SubmissionNumber>, StorageError> {
         let filter = SubmissionFilter { item, limit: 1, ..SubmissionFilter::for_card(ledger, card) };
         Ok(self.search_submissions(&filter)?.first().map(|submission| submission.ticket))
     }

@@ -3,7 +3,7 @@
 use rusqlite::{Connection, OptionalExtension, Params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use slotledger_core_api::{Commit, Ticket};
+use slotledger_core_api::{Commit, SubmissionNumber};
 use slotledger_crypto::Digest;
 use slotledger_ledger::{BlockSalt, CertifiedBlock, Date, Movement, Outcome};
 use slotledger_replica::{Submission, SubmissionContext};
@@ -24,7 +24,11 @@ pub(super) fn encode_submission(submission: &Submission) -> Vec<u8> {
     append_checksum(&get_submission_key(submission.ticket, &submission.id), bytes)
 }
 
-pub(super) fn decode_submission(ticket: Ticket, id: Option<String>, data: &[u8]) -> Result<Submission, StorageFault> {
+pub(super) fn decode_submission(
+    ticket: SubmissionNumber,
+    id: Option<String>,
+    data: &[u8],
+) -> Result<Submission, StorageFault> {
     let (submission, rest) = strip_checksum(&get_submission_key(ticket, &id), data)
         .and_then(|bytes| postcard::take_from_bytes(bytes).ok())
         .ok_or_else(|| StorageFault::Corrupt("a row of submissions fails its checksum".into()))?;
@@ -49,7 +53,7 @@ pub(super) fn select_submissions(
         .collect()
 }
 
-fn get_submission_key(ticket: Ticket, id: &Option<String>) -> Vec<u8> {
+fn get_submission_key(ticket: SubmissionNumber, id: &Option<String>) -> Vec<u8> {
     [&ticket.to_le_bytes(), id.as_deref().unwrap_or_default().as_bytes()].concat()
 }
 

@@ -1,7 +1,7 @@
 //! The statements of each write.
 
 use rusqlite::{Connection, Params};
-use slotledger_core_api::{Commit, Ticket};
+use slotledger_core_api::{Commit, SubmissionNumber};
 use slotledger_ledger::{Certificate, Committee, CommitteeChange, EncodedEntry};
 use slotledger_replica::{Gap, Submission, SubmissionState, Transaction};
 
@@ -36,7 +36,7 @@ impl Transaction for SqlTransaction<'_> {
         updates::index_submission(self.0, submission)
     }
 
-    fn resolve_submission(&mut self, ticket: Ticket, state: SubmissionState) -> Result<(), StorageFault> {
+    fn resolve_submission(&mut self, ticket: SubmissionNumber, state: SubmissionState) -> Result<(), StorageFault> {
         let mut submission = select_submissions(self.0, "ticket = ?1", [ticket])?
             .pop()
             .filter(|submission| matches!(submission.state, SubmissionState::Pending))

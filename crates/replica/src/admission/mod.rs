@@ -17,7 +17,7 @@ mod similarity;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use slotledger_core_api::{SubmitError, Ticket};
+use slotledger_core_api::{SubmissionNumber, SubmitError};
 use slotledger_http_api::{Role, get_bound_depot};
 use slotledger_ledger::{AfterSequence, EncodedEntry, EntryKind, Movement, Outcome, RequestError};
 
@@ -156,7 +156,7 @@ impl Replica {
         &self,
         view: &View,
         store: &S,
-    ) -> Result<BTreeMap<Ticket, Vec<Movement>>, S::Error> {
+    ) -> Result<BTreeMap<SubmissionNumber, Vec<Movement>>, S::Error> {
         let submissions = self.queue.list_queued_submissions(store)?;
         let series = Series::new(view, &submissions);
         Ok(submissions.iter().zip(series.entries()).map(|(it, entry)| (it.ticket, entry.movements.clone())).collect())

@@ -1,6 +1,6 @@
 //! Refuses a request if the node has an entry that the client did not compare it with.
 
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_ledger::{EntryRequest, ItemIndex, Ledger};
 
 use super::attempt::Attempt;
@@ -39,7 +39,7 @@ pub(super) fn check_preconditions<S: Store>(
 /// Returns whether an entry after `checked_ticket` has the card of `request`, or else one of its items and no card.
 fn has_related_entry<S: Store>(
     request: &EntryRequest,
-    checked_ticket: Ticket,
+    checked_ticket: SubmissionNumber,
     queue: &SubmissionQueue,
     ledger: &Ledger,
     store: &S,

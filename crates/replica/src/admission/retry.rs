@@ -1,6 +1,6 @@
 //! Recognizes a retry, with or without the answers that its first try received, so that it never applies twice.
 
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_ledger::{EncodedEntry, EntryRequest, ItemHistory, Ledger, RepeatMatch};
 
 use super::attempt::Attempt;
@@ -16,7 +16,7 @@ const HISTORY_STEP_BLOCKS: u64 = 256;
 #[derive(Debug, PartialEq, Eq)]
 pub enum Admitted {
     /// It has this submission, which may be an earlier one. That is durable once the view's `last_ticket` reaches it.
-    Submission(Ticket),
+    Submission(SubmissionNumber),
     /// An earlier try may have committed, as under another catalog, and this one is not recorded. It may have a reason.
     Unknown(Option<String>),
     /// The node has read another part of its history, and needs a further call.

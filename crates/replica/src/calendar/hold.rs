@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use slotledger_core_api::{Hold, Ticket};
+use slotledger_core_api::{Hold, SubmissionNumber};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, EncodedEntry, Ledger};
 
@@ -34,7 +34,7 @@ pub(crate) enum LedgerState {
 }
 
 pub(crate) struct PendingEntry {
-    pub ticket: Ticket,
+    pub ticket: SubmissionNumber,
     pub entry: EncodedEntry,
     /// The host's wall clock at the acceptance.
     pub submitted_unix_ms: u64,

@@ -10,7 +10,7 @@ mod past_date;
 mod question;
 mod sources;
 
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, EncodedEntry, Ledger};
 
@@ -61,7 +61,7 @@ pub struct Calendar {
     /// The ledger's height at the last review.
     reviewed_height: u64,
     /// The last ticket that was pending while the ledger did not run.
-    overdue_ticket: Ticket,
+    overdue_ticket: SubmissionNumber,
     /// Whether a new entry would wait behind a hold while the ledger runs, and so might be late.
     is_queue_held: bool,
     alarm: DateAlarm,

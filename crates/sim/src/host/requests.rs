@@ -1,6 +1,6 @@
 //! The depot's client and the node's answers to it: what the HTTP API does on a real node.
 
-use slotledger_core_api::{Core, SubmitError, Ticket};
+use slotledger_core_api::{Core, SubmissionNumber, SubmitError};
 use slotledger_http_api::Role;
 use slotledger_ledger::EncodedEntry;
 use slotledger_replica::{
@@ -84,7 +84,7 @@ impl Host {
         world: &mut World,
         row_index: usize,
         first_tried_height: Option<u64>,
-    ) -> Result<Ticket, Refusal> {
+    ) -> Result<SubmissionNumber, Refusal> {
         let (id, entry) = (row_index.to_string(), world.entries[row_index].clone());
         match self.submit_entry(world, id.clone(), entry.clone(), first_tried_height, None) {
             Err(Refusal::Date(DateRefusal::Question(_))) => {
@@ -103,7 +103,7 @@ impl Host {
         entry: EncodedEntry,
         first_tried_height: Option<u64>,
         current_date: Option<DateAnswer>,
-    ) -> Result<Ticket, Refusal> {
+    ) -> Result<SubmissionNumber, Refusal> {
         let _span = self.enter_span(world);
         let clock = self.read_clock(world);
         let process = self.process.as_mut().filter(|process| !self.is_paused && process.view.is_recovered);
@@ -120,7 +120,7 @@ impl Host {
     }
 
     /// Tells the client the state of the submission with `ticket`, if that is one of its rows and on the disk.
-    pub(super) fn reply_from_disk(&mut self, world: &mut World, ticket: Ticket) {
+    pub(super) fn reply_from_disk(&mut self, world: &mut World, ticket: SubmissionNumber) {
         let Some(submission) = self.disk.get_submission(ticket) else { return };
         let Some(row_index) = get_row_index(submission) else { return };
         let reply = match &submission.state {

@@ -1,6 +1,6 @@
 //! The path of the core's writes to the disk, and back at boot.
 
-use slotledger_core_api::{CertifiedState, Commit, Core, Ticket};
+use slotledger_core_api::{CertifiedState, Commit, Core, SubmissionNumber};
 use slotledger_ledger::Ledger;
 use slotledger_replica::{ChainStep, SubmissionState, WriteBatch};
 use slotledger_scenario::CommitRow;
@@ -139,7 +139,7 @@ impl Host {
     }
 }
 
-fn list_resolved_tickets(step: &ChainStep) -> Vec<Ticket> {
+fn list_resolved_tickets(step: &ChainStep) -> Vec<SubmissionNumber> {
     match step {
         ChainStep::Commit(commit) => commit
             .own_entries

@@ -2,7 +2,9 @@
 //! block, and which blocks reach the depot.
 
 use serde_json::Value;
-use slotledger_core_api::{CertifiedState, Commit, Installation, PendingQueue, State, Status, Ticket, WriteId};
+use slotledger_core_api::{
+    CertifiedState, Commit, Installation, PendingQueue, State, Status, SubmissionNumber, WriteId,
+};
 use slotledger_crypto::{NodeIndex, PublicKey};
 use slotledger_http_api::Role;
 use slotledger_ledger::{CertifiedBlock, CommitProof, Date, EncodedEntry, Execution, Ledger};
@@ -36,7 +38,7 @@ pub struct Depot {
     /// This boot's entry, until it has committed.
     boot_entry: Option<EncodedEntry>,
     /// The ticket in the record beside the key.
-    recorded_ticket: Ticket,
+    recorded_ticket: SubmissionNumber,
     /// The dates under which the queue's dated entries may commit.
     reviewed_dates: std::ops::RangeInclusive<Date>,
 }
@@ -46,7 +48,7 @@ impl Depot {
     pub fn boot(
         index: NodeIndex,
         Backup(mut disk, ledger): Backup,
-        record: Option<(OfflineState, Ticket)>,
+        record: Option<(OfflineState, SubmissionNumber)>,
         boot_id: u64,
     ) -> Self {
         let Ok(BootState { pending_entries, is_last_sender, abandoned_tickets, .. }) = BootState::load(&disk);
@@ -71,7 +73,7 @@ impl Depot {
         Backup(self.disk.take_snapshot(), Ledger::clone(&self.view.ledger))
     }
 
-    pub fn get_record(&self) -> (OfflineState, Ticket) {
+    pub fn get_record(&self) -> (OfflineState, SubmissionNumber) {
         (self.replica.offline, self.recorded_ticket)
     }
 

@@ -98,7 +98,7 @@ fn create_proposal_file(
     ensure!(!view.officers.public_keys.is_empty(), "the ledger has no officers, so its settings cannot change");
     if view.rule_version <= FIRST_RULE_VERSION {
         let is_dated = effective_height >= Proposal::encode_effective_date(Date::default());
-        ensure!(!is_dated && operations.iter().all(Operation::is_released), AdminError::NewerRulesRequired);
+        ensure!(!is_dated && operations.iter().all(Operation::is_legacy), AdminError::NewerRulesRequired);
         if view.registered_count > 0 {
             operations.iter_mut().try_for_each(|operation| fill_home_depots(client, operation))?;
         }

@@ -46,7 +46,7 @@ impl NotarizedBody<'_> {
         let Self { round, needs_owners, signatures, .. } = *self;
         let authentic_depots = self.excluded_depots.union(&signatures.map(|votes| votes.0.signers).unwrap_or_default());
         Attestation {
-            origin: Origin::Released { round, needs_owners, signatures },
+            origin: Origin::Legacy { round, needs_owners, signatures },
             required: if needs_owners { self.depots.difference(&authentic_depots) } else { NodeSet::new() },
             lease: Lease::default(),
             votes: self.votes.0,

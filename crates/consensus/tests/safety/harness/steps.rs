@@ -98,7 +98,7 @@ impl Script {
                 let (block_hash, state_root) = (parent.block_hash(), parent.state_root());
                 get_chained_finalize_message(&chain_id, parent.height(), round, &block_hash, &state_root, &commitment)
             }
-            Origin::Released { .. } => panic!("origin {origin:?} signs no commitment"),
+            Origin::Legacy { .. } => panic!("origin {origin:?} signs no commitment"),
         };
         (
             Attestation { origin, required, lease, votes: self.sign_aggregate(&PEERS, &message), confirmations: None },

@@ -9,7 +9,7 @@ use crate::{
 };
 
 impl Allowance {
-    pub(in crate::rules) fn compute_released(
+    pub(in crate::rules) fn compute_legacy(
         household: &Household,
         item: ItemIndex,
         limit: u64,
@@ -30,7 +30,7 @@ impl Allowance {
 }
 
 impl Executor<'_> {
-    pub(in crate::rules) fn add_released_usage(&self, household: &mut Household, line: &Line) -> Charge {
+    pub(in crate::rules) fn add_legacy_usage(&self, household: &mut Household, line: &Line) -> Charge {
         let Some(allowance) = self.get_allowance(household, line.item) else { return Charge::None };
         household.usages.retain(|usage| usage.item != line.item);
         household.usages.push(Usage {

@@ -127,7 +127,7 @@ impl Executor<'_> {
         let old_date = std::mem::replace(&mut self.globals.date, date);
         if self.has_version_3_rules() {
             self.update_date_history(old_date, is_reported);
-        } else if !self.has_released_rules() && date != old_date {
+        } else if !self.has_legacy_rules() && date != old_date {
             Arc::make_mut(&mut self.settings).record_date_change(old_date, date, is_reported);
         }
     }

@@ -313,7 +313,7 @@ impl Executor<'_> {
         let (mut history, stock) = (CountHistory::default(), self.get_stock(item));
         if let Some(sequence) = stock.surplus_sequence.max(stock.shortage_sequence) {
             // Version 1 recorded neither the lot nor the date, which is at most that of the upgrade.
-            let date = if self.has_released_rules() { self.globals.date } else { self.settings.history_start };
+            let date = if self.has_legacy_rules() { self.globals.date } else { self.settings.history_start };
             history.add_horizon(CountHorizon {
                 lot: None,
                 sequence,

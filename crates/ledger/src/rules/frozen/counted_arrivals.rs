@@ -32,7 +32,7 @@ pub(super) struct Arrival {
     /// The date of their oldest waybill.
     sent_on: Date,
     /// Whether that may have been booked under the first rule version.
-    is_released: bool,
+    is_legacy: bool,
 }
 
 impl Executor<'_> {
@@ -49,10 +49,10 @@ impl Executor<'_> {
             return None;
         }
         let arrivals = Vec::from_iter(cargos.iter().flat_map(|Cargo { waybill, item, parcels }| {
-            let (sent_on, is_released) = self.resolve_waybill_date(sender, *waybill, sent_on);
+            let (sent_on, is_legacy) = self.resolve_waybill_date(sender, *waybill, sent_on);
             let lines =
                 parcels.iter().map(|it| Line { item: *item, quantity: it.quantity, lot: it.lot_code().cloned() });
-            lines.map(move |line| Arrival { line, sent_on, is_released })
+            lines.map(move |line| Arrival { line, sent_on, is_legacy })
         }));
         self.find_counted_arrival(&arrivals, allows_recount).map(|(sequence, _)| sequence)
     }
@@ -114,7 +114,7 @@ impl Executor<'_> {
             counts
                 .map(|count| (count.sequence, self.resolve_date(count.date)))
                 .max()
-                .max(self.find_released_surplus(arrival))
+                .max(self.find_legacy_surplus(arrival))
         };
         arrivals.iter().filter_map(find_count).max()
     }
@@ -157,15 +157,15 @@ impl Executor<'_> {
     fn resolve_waybill_date(&self, sender: NodeIndex, number: u64, sent_on: Date) -> (Date, bool) {
         let WaybillEpochs(epochs) = self.transaction.get(sender).unwrap_or_default();
         let epoch = epochs.iter().rfind(|&&(first_number, _)| first_number <= number).map(|&(_, epoch)| epoch);
-        let is_released = epoch.is_none() && (self.has_released_rules() || sent_on <= self.settings.history_start);
+        let is_legacy = epoch.is_none() && (self.has_legacy_rules() || sent_on <= self.settings.history_start);
         let epoch = epoch.or_else(|| self.settings.find_set_back(sent_on)).unwrap_or(self.settings.get_epoch());
-        (self.settings.correct_recorded_date(sent_on, epoch), is_released)
+        (self.settings.correct_recorded_date(sent_on, epoch), is_legacy)
     }
 
     /// Returns the last count that found a surplus under the first rule version, if `arrival` may have been in transit
     /// then. That version recorded neither its size nor its date, which is at most that of the depot's next issue.
-    fn find_released_surplus(&self, arrival: &Arrival) -> Option<(u64, Date)> {
-        let sequence = self.get_stock(arrival.line.item).surplus_sequence.filter(|_| arrival.is_released)?;
+    fn find_legacy_surplus(&self, arrival: &Arrival) -> Option<(u64, Date)> {
+        let sequence = self.get_stock(arrival.line.item).surplus_sequence.filter(|_| arrival.is_legacy)?;
         let mut records = self.transaction.scan((self.depot, sequence)..=(self.depot, u64::MAX));
         let issue_date = records.find_map(|(_, record)| match record {
             UndoRecord::Issue(handover) | UndoRecord::Basket(handover) => Some(handover.date),

@@ -71,7 +71,7 @@ impl Executor<'_> {
     ) -> Result<(), Rejection> {
         self.require_lot_if_tracked(line)?;
         let (item, lot) = (line.item, line.lot.as_ref());
-        if !self.has_released_rules() && expires_on.is_some() {
+        if !self.has_legacy_rules() && expires_on.is_some() {
             self.resolve_lot(line, expires_on)?;
         }
         let stock = self.get_stock(item);
@@ -108,7 +108,7 @@ impl Executor<'_> {
         } else {
             parcels = self.remove_stock(&Line { quantity, ..line.clone() }, cause)?;
         }
-        if !self.has_released_rules() {
+        if !self.has_legacy_rules() {
             let is_surplus = difference > 0 || difference == 0 && self.has_version_3_rules();
             self.append_undo_record(&UndoRecord::Count { item, parcels, is_surplus });
         } else if difference != 0 {
@@ -173,7 +173,7 @@ impl Executor<'_> {
 
     /// The first rule version recorded only the direction of a count, so any such count may have corrected the entry.
     /// From version 3, [`Self::check_not_counted`] covers those counts.
-    pub(in crate::rules) fn check_not_counted_by_released_rules(
+    pub(in crate::rules) fn check_not_counted_by_legacy_rules(
         &self,
         sequence: u64,
         item: ItemIndex,
@@ -277,7 +277,7 @@ impl Executor<'_> {
             };
             return self.record_count(item, count, reversed_sequence);
         }
-        if self.has_released_rules() || difference == 0 {
+        if self.has_legacy_rules() || difference == 0 {
             return;
         }
         let CountLog(mut counts) = self.transaction.get((self.depot, item)).unwrap_or_default();

@@ -3,7 +3,7 @@
 use crate::rules::{Executor, authorization::RETAINED_RESULT_COUNT};
 use crate::{
     AdminError, Operation, OperationResult, Proposal, Registration,
-    state::{ReleasedProposalCount, ScheduledProposal, ScheduledSettings, Setting, UpgradeRecord},
+    state::{LegacyProposalCount, ScheduledProposal, ScheduledSettings, Setting, UpgradeRecord},
 };
 
 impl Operation {
@@ -59,7 +59,7 @@ impl Executor<'_> {
             || self.transaction.scan::<OperationResult>(0..=u64::MAX).any(|(_, result)| {
                 result.nonce > *nonce && result.error.is_none() && names.contains(&result.operation.as_str())
             });
-        let ReleasedProposalCount(released_count) = self.transaction.get(()).unwrap_or_default();
+        let LegacyProposalCount(released_count) = self.transaction.get(()).unwrap_or_default();
         if !has_later_operation || *nonce < released_count || !operation.list_suspended_cards().is_empty() {
             return false;
         }
@@ -88,9 +88,9 @@ impl Executor<'_> {
             Some(date) => date <= record.date,
             None => proposal.effective_height < record.height,
         };
-        let follows_version_1 = self.transaction.get::<ReleasedProposalCount>(()).is_some();
-        let was_too_new = matches!(proposal.operation, Operation::Update(_))
-            || follows_version_1 && !proposal.operation.is_released();
+        let follows_version_1 = self.transaction.get::<LegacyProposalCount>(()).is_some();
+        let was_too_new =
+            matches!(proposal.operation, Operation::Update(_)) || follows_version_1 && !proposal.operation.is_legacy();
         if was_due && (was_too_new || self.may_have_become_valid(&proposal.operation)) {
             return Err(AdminError::Invalid(format!(
                 "the operation may have been rejected before rule version 3 started at height {}; propose it again",
@@ -102,9 +102,9 @@ impl Executor<'_> {
 
     /// Applies the operation of `proposal` with the meaning that it had for its signers.
     pub(in crate::rules) fn apply_signed_operation(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
-        let ReleasedProposalCount(released_count) = self.transaction.get(()).unwrap_or_default();
+        let LegacyProposalCount(released_count) = self.transaction.get(()).unwrap_or_default();
         if proposal.nonce < released_count {
-            return self.apply_released_operation(&proposal.operation);
+            return self.apply_legacy_operation(&proposal.operation);
         }
         let operations = self.get_upgrade_record().into_iter().flat_map(|record| record.scheduled_operations);
         let Some(settings) = { operations }.find(|settings| settings.nonce == proposal.nonce) else {
@@ -115,7 +115,7 @@ impl Executor<'_> {
     }
 
     /// Applies an operation that was scheduled under the first rule version, where an omitted field means none.
-    fn apply_released_operation(&mut self, operation: &Operation) -> Result<(), AdminError> {
+    fn apply_legacy_operation(&mut self, operation: &Operation) -> Result<(), AdminError> {
         match operation {
             Operation::SetItem(item) => self.set_item(item),
             Operation::RegisterHouseholds(registrations) => {

@@ -2,7 +2,7 @@
 
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_ledger::{Date, Entry, Movement, Outcome, ReasonCode};
 use slotledger_replica::Submission;
 
@@ -11,7 +11,7 @@ use crate::storage::error::StorageFault;
 use crate::storage::rows::{decode_value, encode_value};
 
 /// The ticket in `effects` of an entry that no submission explains.
-pub const UNMATCHED_TICKET: Ticket = 0;
+pub const UNMATCHED_TICKET: SubmissionNumber = 0;
 
 /// What only the execution of a committed entry could tell.
 #[derive(Serialize, Deserialize)]
@@ -50,7 +50,7 @@ pub fn select_reversal(connection: &Connection, sequence: u64) -> Result<Option<
 pub fn insert_effects(
     connection: &Connection,
     sequence: u64,
-    ticket: Ticket,
+    ticket: SubmissionNumber,
     effects: Option<Effects>,
 ) -> Result<(), StorageFault> {
     let data = effects.map(|effects| encode_value(&sequence.to_le_bytes(), &effects));

@@ -1,7 +1,7 @@
 //! Finds this depot's entries by card, item, id or sequence number.
 
 use rusqlite::{Connection, named_params};
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_ledger::{Card, EncodedEntry, ItemIndex, Ledger};
 use slotledger_replica::{Submission, SubmissionState};
 
@@ -29,7 +29,7 @@ pub struct SubmissionFilter {
     pub id_prefix: Option<String>,
     /// The entry was reversed in a block above this height.
     pub reversed_after_height: Option<u64>,
-    pub before_ticket: Ticket,
+    pub before_ticket: SubmissionNumber,
     pub limit: u32,
 }
 
@@ -45,7 +45,7 @@ impl SubmissionFilter {
             sequence: None,
             id_prefix: None,
             reversed_after_height: None,
-            before_ticket: Ticket::MAX,
+            before_ticket: SubmissionNumber::MAX,
             limit: u32::MAX,
         }
     }

@@ -3,7 +3,7 @@
 //! Their tables have the prefix `orphan`.
 
 use rusqlite::{Connection, Row};
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_ledger::{EncodedEntry, Entry, FlagTarget};
 use slotledger_replica::{Submission, SubmissionState};
 
@@ -17,7 +17,7 @@ pub fn insert_entry(
     entry: EncodedEntry,
     state: SubmissionState,
     unix_ms: u64,
-) -> Result<Ticket, StorageFault> {
+) -> Result<SubmissionNumber, StorageFault> {
     let mut statement = connection.prepare_cached("SELECT coalesce(max(ticket), 0) + 1 FROM orphan_entries")?;
     let ticket = statement.query_row([], |row| row.get(0))?;
     let mut keys = list_search_keys(&entry.decode());
@@ -41,7 +41,7 @@ pub fn insert_entry(
 /// Makes the `entry` with `ticket` searchable by its `sequence`, and by the keys of the entry that it reverses or flags.
 pub fn index_sequence(
     connection: &Connection,
-    ticket: Ticket,
+    ticket: SubmissionNumber,
     sequence: u64,
     entry: &Entry,
 ) -> Result<(), StorageFault> {
@@ -59,7 +59,7 @@ pub fn decode_row(row: &Row) -> Result<Submission, StorageFault> {
     decode_submission(row.get(0)?, None, &row.get::<_, Vec<u8>>(1)?)
 }
 
-fn insert_keys(connection: &Connection, keys: Vec<i64>, ticket: Ticket) -> Result<(), StorageFault> {
+fn insert_keys(connection: &Connection, keys: Vec<i64>, ticket: SubmissionNumber) -> Result<(), StorageFault> {
     let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO orphan_keys VALUES (?1, ?2)")?;
     Ok(keys.into_iter().try_for_each(|key| statement.execute((key, ticket)).map(drop))?)
 }

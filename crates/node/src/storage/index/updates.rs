@@ -1,7 +1,7 @@
 //! Adds new submissions and blocks to the index.
 
 use rusqlite::Connection;
-use slotledger_core_api::{Commit, Ticket};
+use slotledger_core_api::{Commit, SubmissionNumber};
 use slotledger_ledger::Card;
 use slotledger_replica::{Position, Submission, SubmissionState};
 
@@ -72,7 +72,7 @@ pub fn list_all_keys(connection: &Connection, submission: &Submission) -> Result
     Ok(keys)
 }
 
-pub fn insert_keys(connection: &Connection, keys: Vec<i64>, ticket: Ticket) -> Result<(), StorageFault> {
+pub fn insert_keys(connection: &Connection, keys: Vec<i64>, ticket: SubmissionNumber) -> Result<(), StorageFault> {
     let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO search_keys VALUES (?1, ?2)")?;
     Ok(keys.into_iter().try_for_each(|key| statement.execute((key, ticket)).map(drop))?)
 }

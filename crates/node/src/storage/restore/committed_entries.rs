@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OptionalExtension};
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_ledger::EncodedEntry;
 use slotledger_replica::Position;
 
@@ -18,7 +18,7 @@ pub(crate) struct CommittedEntries {
 /// A submission that the old database has as committed.
 pub(crate) struct CommittedEntry {
     pub sequence: u64,
-    pub ticket: Ticket,
+    pub ticket: SubmissionNumber,
     pub height: u64,
     pub entry_bytes: Vec<u8>,
 }
@@ -35,7 +35,12 @@ impl CommittedEntries {
         })
     }
 
-    pub fn insert_entry(&self, ticket: Ticket, position: Position, entry: &EncodedEntry) -> Result<(), StorageError> {
+    pub fn insert_entry(
+        &self,
+        ticket: SubmissionNumber,
+        position: Position,
+        entry: &EncodedEntry,
+    ) -> Result<(), StorageError> {
         run_in_directory(&self.directory, || {
             let mut statement = self.connection.prepare_cached("INSERT INTO entries VALUES (?1, ?2, ?3, ?4)")?;
             Ok(statement.execute((position.sequence, ticket, position.height, entry.as_bytes())).map(drop)?)

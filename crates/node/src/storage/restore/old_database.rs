@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, OptionalExtension};
-use slotledger_core_api::Ticket;
+use slotledger_core_api::SubmissionNumber;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{CertifiedBlock, Genesis};
 use slotledger_replica::{Gap, Submission};
@@ -151,7 +151,7 @@ impl OldDatabase {
         let Self { directory, connection, losses, .. } = self;
         let (mut row_count, mut damaged_ids) = (0, Vec::new());
         // A damaged page ends a scan, so a second one approaches it from the other end.
-        let mut unread_tickets = 1..Ticket::MAX;
+        let mut unread_tickets = 1..SubmissionNumber::MAX;
         for is_ascending in [true, false] {
             let order = if is_ascending { "ASC" } else { "DESC" };
             let mut scan_rows = || {
@@ -159,7 +159,7 @@ impl OldDatabase {
                 let mut statement = connection.prepare(&query)?;
                 let mut rows = statement.query([])?;
                 while let Some(row) = rows.next()? {
-                    let columns = <(Ticket, Option<String>, Vec<u8>)>::try_from(row).ok();
+                    let columns = <(SubmissionNumber, Option<String>, Vec<u8>)>::try_from(row).ok();
                     match columns.and_then(|(ticket, id, data)| decode_submission(ticket, id, &data).ok()) {
                         Some(submission) if !unread_tickets.contains(&submission.ticket) => continue,
                         Some(submission) => {

@@ -9,7 +9,7 @@ use crate::{
 impl Executor<'_> {
     /// The first rule version recorded no correction of the date, so a collection may be dated after the upgrade. Returns
     /// the date under which it counts, or `None` if it is beyond the next period, where that version ignored it.
-    pub(super) fn correct_released_date(&self, item: ItemIndex, date: Date) -> Option<Date> {
+    pub(super) fn correct_legacy_date(&self, item: ItemIndex, date: Date) -> Option<Date> {
         let upgrade_date = self.settings.history_start;
         if !self.has_version_3_rules() || date <= upgrade_date {
             return Some(date);
@@ -19,8 +19,8 @@ impl Executor<'_> {
     }
 
     /// Refunds a line that the first rule version charged, under any version.
-    pub(super) fn refund_released_line(&self, household: &mut Household, line: &IssuedLine, date: Date) {
-        let Some(date) = self.correct_released_date(line.item, date) else { return };
+    pub(super) fn refund_legacy_line(&self, household: &mut Household, line: &IssuedLine, date: Date) {
+        let Some(date) = self.correct_legacy_date(line.item, date) else { return };
         let period = self.get_period(line.item, date);
         let index = household.usages.iter().position(|usage| {
             (usage.item, usage.ordinal) == (line.item, None)
