@@ -7,6 +7,7 @@ mod answer_arguments;
 mod bulk_submission;
 mod commands;
 mod connection;
+mod key_files;
 mod output;
 mod progress;
 mod questions;

@@ -4,19 +4,10 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::Signature;
 use slotledger_ledger::{CertifiedBlock, CommitProof, Committee, CommitteeChange, Ledger};
 
-use crate::{Options, SubmissionNumber};
+use crate::SubmissionNumber;
 
-/// The heights between two checkpoints. The least serving credit of that many blocks must carry a whole state stream.
-pub const CHECKPOINT_INTERVAL_BLOCKS: u64 = 4096;
 /// The number of checkpoints that a driver keeps, so that a download outlasts the creation of the next.
 pub const RETAINED_CHECKPOINT_COUNT: usize = 2;
-
-impl Options {
-    /// Returns whether the state at `height` becomes a checkpoint.
-    pub fn is_checkpoint_height(&self, height: u64) -> bool {
-        height.is_multiple_of(self.checkpoint_interval_blocks.map_or(CHECKPOINT_INTERVAL_BLOCKS, u64::from))
-    }
-}
 
 /// A state with the proof of its commit.
 #[derive(Clone, Debug)]

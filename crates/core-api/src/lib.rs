@@ -5,7 +5,9 @@
 
 mod api;
 mod checkpoint;
+mod identifiers;
 mod job;
+mod options;
 mod pending_queue;
 mod recovery;
 mod status;
@@ -16,8 +18,10 @@ use slotledger_ledger::{Date, EncodedEntry, Ledger};
 
 pub use api::*;
 pub use checkpoint::*;
+pub use identifiers::*;
 pub use job::{Job, JobQueue, JobResult};
-pub use pending_queue::{Hold, PendingEntry, PendingQueue, Resolution};
+pub use options::*;
+pub use pending_queue::{Hold, OwnEntry, PendingEntry, PendingQueue, Resolution};
 pub use recovery::{DiskState, RESUME_HEIGHT_COUNT, Recovery};
 pub use status::*;
 

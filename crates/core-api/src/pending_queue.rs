@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Block, EncodedEntry, Entry, Ledger};
 
-use crate::{OwnEntry, SubmissionNumber, WriteId};
+use crate::{SubmissionNumber, WriteId};
 
 /// An accepted entry that is not committed.
 #[derive(Clone, Debug)]
@@ -32,6 +32,18 @@ pub struct Hold {
     pub first_ticket: SubmissionNumber,
     /// The depot's due date report, which overtakes the queue.
     pub date_report: Option<EncodedEntry>,
+}
+
+/// One of this depot's entries in a committed block.
+#[derive(Clone, Debug)]
+pub struct OwnEntry {
+    /// The entry's index in the block.
+    pub index: usize,
+    /// The entry.
+    pub entry: EncodedEntry,
+    /// The pending entry that this resolves. `None` means that the disk which knew the entry is lost: a retry with
+    /// equal bytes and a `first_tried_height` below this block's height must then be answered `unknown`.
+    pub ticket: Option<SubmissionNumber>,
 }
 
 /// What a committed block means for the pending entries.

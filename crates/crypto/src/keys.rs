@@ -6,7 +6,7 @@ use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::curve::{self, CURVE_NAME, KeyPoint, POSSESSION_DOMAIN, Scalar};
+use crate::curve::{self, CURVE_NAME, KeyPoint, POSSESSION_DOMAIN, Scalar, Signature};
 use crate::meter::{SHARED_SECRET_COST, charge_cost};
 
 /// The reason why bytes are not a key.
@@ -136,21 +136,6 @@ impl Hash for PublicKey {
 impl fmt::Debug for PublicKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "PublicKey({})", hex::encode(&self.bytes[..8]))
-    }
-}
-
-/// A compressed signature, or a sum of signatures. The bytes are validated when they are verified.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Signature(#[serde(with = "hex")] pub [u8; curve::SIGNATURE_BYTES]);
-
-impl Signature {
-    /// The size of a compressed signature.
-    pub const BYTES: usize = curve::SIGNATURE_BYTES;
-}
-
-impl fmt::Debug for Signature {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Signature({})", hex::encode(&self.0[..8]))
     }
 }
 

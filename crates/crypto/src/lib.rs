@@ -10,8 +10,9 @@ mod meter;
 mod node_set;
 mod scheme;
 
+pub use curve::Signature;
 pub use curve::{CURVE_NAME, SIGNATURE_DOMAIN};
-pub use keys::{KeyError, PublicKey, SecretKey, Signature};
+pub use keys::{KeyError, PublicKey, SecretKey};
 pub use link::{LinkKey, LinkKeyEnvelope, open_link_key, seal_link_key};
 pub use meter::measure_cost_us;
 pub use node_set::{MAX_NODE_COUNT, NodeSet};

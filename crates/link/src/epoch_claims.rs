@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use slotledger_crypto::NodeIndex;
 
-use crate::keys::Attestation;
+use crate::setting::Attestation;
 use crate::time::{LocalTime, SECOND_US};
 
 /// Longer than the interval between the beacons of a node that lacks the key, in a ring of 150.

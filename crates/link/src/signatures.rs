@@ -7,7 +7,7 @@ use slotledger_crypto::{Digest, PublicKey, Scheme, SecretKey, Signature};
 
 use crate::clock::Sample;
 use crate::control_frame::{Beacon, BeaconFrame};
-use crate::keys::Setting;
+use crate::setting::Setting;
 use crate::time::{LocalTime, SLOT_US};
 
 /// Beacons are verified at most once in this time on average, in bursts of `VERIFICATION_BURST_COUNT`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::host_clock::get_unix_time;
+use crate::unix_time::get_unix_time;
 
 /// Returns the wall clock minus the time since boot, which includes suspends. Only setting the wall clock changes it.
 pub(crate) fn read_clock_offset_ms() -> i64 {

@@ -8,7 +8,7 @@ use slotledger_crypto::Digest;
 use slotledger_ledger::Ledger;
 
 use crate::error::NodeError;
-use crate::host_clock::get_unix_time;
+use crate::unix_time::get_unix_time;
 
 pub(crate) struct CommitLog {
     path: PathBuf,

@@ -4,25 +4,16 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
 
 use slotledger_replica::HostClock;
 
 use crate::config::Config;
 use crate::error::NodeError;
+use crate::unix_time::get_unix_time;
 
 const CLOCK_CHIP_PATH: &str = "/sys/class/rtc/rtc0";
 /// The kernel's random identifier of the host's present boot.
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
-
-/// Returns the host's wall clock, or zero if it is set before 1970.
-pub(crate) fn get_unix_time() -> Duration {
-    convert_to_unix_time(SystemTime::now())
-}
-
-fn convert_to_unix_time(time: SystemTime) -> Duration {
-    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
-}
 
 /// Reads the host's clocks, and remembers across restarts of the node in which boot of the host they were right.
 pub(crate) struct WallClock {
@@ -76,16 +67,4 @@ fn write_record(path: &Path) -> io::Result<()> {
     file.write_all(&read_boot_id().unwrap_or_default())?;
     file.sync_all()?;
     fs::File::open(path.with_file_name("."))?.sync_all()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn time_before_1970_is_zero() {
-        let offset = Duration::from_secs(5);
-        let times = [SystemTime::UNIX_EPOCH - offset, SystemTime::UNIX_EPOCH + offset];
-        assert_eq!(times.map(convert_to_unix_time), [Duration::ZERO, offset]);
-    }
 }

@@ -34,6 +34,7 @@ mod storage;
 mod tests;
 mod threads;
 mod trusted_committee;
+mod unix_time;
 mod vote_record;
 mod write_queue;
 

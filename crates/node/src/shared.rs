@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use slotledger_core_api::Status;
 use slotledger_crypto::Digest;
-use slotledger_replica::{OfflineState, REVIEW_INTERVAL_US, Replica, StaleReason, View};
+use slotledger_replica::{HostClock, OfflineState, REVIEW_INTERVAL_US, Replica, StaleReason, View};
 use tokio::sync::{Semaphore, watch};
 
 use crate::clock_steps::ClockSteps;
@@ -161,10 +161,14 @@ impl Shared {
         }
     }
 
+    pub fn read_clock(&self) -> HostClock {
+        self.wall_clock.read_clock(self.driver.read_uptime_us())
+    }
+
     fn review_state(&self) -> Result<(), StorageError> {
         let Some((status, _)) = self.driver.get_status() else { return Ok(()) };
         let mut replica = self.replica.lock();
-        let (view, clock) = (self.view.borrow().clone(), self.wall_clock.read_clock(self.driver.read_uptime_us()));
+        let (view, clock) = (self.view.borrow().clone(), self.read_clock());
         let submit = |submission| self.driver.submit(submission);
         let review = replica.review_state(&view, &*self.reader.lock(), &status, clock, submit)?;
         let date = review.local_date;

@@ -3,8 +3,8 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slotledger_core_api::{State, Status};
-use slotledger_http_api::{CoreStatus, HistoryGap, NodeStatus, RadioHealth};
-use slotledger_replica::Gap;
+use slotledger_http_api::{CoreStatus, HistoryGap, NodeStatus, OfflineCounter, RadioHealth};
+use slotledger_replica::{ClosedReason, Gap};
 
 use crate::diagnosis::{describe_local_cause, diagnose_depots, explain_state};
 use crate::shared::Shared;
@@ -35,9 +35,9 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
     };
     let stale_reason = view.get_stale_reason().or(lag_reason).map(|reason| reason.to_string());
     let stale_reason = stale_reason.or(check_min_height(ledger.height(), min_height).err());
-    let clock = crate::http::read_clock(shared);
+    let clock = shared.read_clock();
     let depot_date = shared.replica.lock().calendar.get_own_date(ledger, clock).map(|(date, _)| date);
-    let offline_counter = crate::http::describe_offline_counter(shared);
+    let offline_counter = describe_offline_counter(shared);
     let status = NodeStatus {
         height: ledger.height(),
         state_root: hex::encode(ledger.state_root()),
@@ -109,4 +109,19 @@ fn convert_through_json<Output: DeserializeOwned>(value: impl Serialize) -> Outp
 
 pub(crate) fn to_history_gap(gap: &Gap) -> HistoryGap {
     HistoryGap { first_height: gap.first_height, last_height: gap.last_height }
+}
+
+pub(crate) fn describe_offline_counter(shared: &Shared) -> OfflineCounter {
+    let (view, clock, replica) = (shared.view.borrow().clone(), shared.read_clock(), shared.replica.lock());
+    let (policy, closed_reason) = (view.ledger.get_offline_policy(), replica.get_offline_date(&view, clock).err());
+    OfflineCounter {
+        is_enabled: policy.is_enabled,
+        collection: policy.collection,
+        is_open: closed_reason.is_none(),
+        can_open: closed_reason == Some(ClosedReason::NotOpened),
+        closed_reason: closed_reason.map(|reason| reason.to_string()),
+        last_date: view.ledger.get_last_offline_date(),
+        awaits_resend: replica.is_resend_awaited(&view),
+        unacknowledged_depots: view.ledger.list_unacknowledged_depots(),
+    }
 }

@@ -64,7 +64,8 @@ impl Scenario {
         let file: ScenarioFile = toml::from_str(&read_text(path)?).map_err(|error| FileError::new(path, error))?;
         let workload_path = path.with_file_name("").join(&file.workload);
         let mut scenario = file.parse().map_err(|cause| FileError::new(path, cause))?;
-        scenario.workload = read_workload(&workload_path, &scenario)?;
+        let item_codes = Vec::from_iter(scenario.items.iter().map(|item| item.code.as_str()));
+        scenario.workload = read_workload(&workload_path, scenario.node_count, &item_codes)?;
         Ok(scenario)
     }
 

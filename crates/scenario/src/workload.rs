@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::ensure;
 use crate::files::{CsvRow, read_csv};
 use crate::time::milliseconds;
-use crate::{FileError, NodeIndex, Scenario};
+use crate::{FileError, NodeIndex};
 
 /// What an entry does to the submitting depot's stock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,15 +45,18 @@ impl CsvRow for WorkloadRow {
     const COLUMNS: &[&str] = &["time_ms", "depot", "kind", "item", "quantity", "household", "counterparty"];
 }
 
-pub(crate) fn read_workload(path: &Path, scenario: &Scenario) -> Result<Vec<WorkloadRow>, FileError> {
+pub(crate) fn read_workload(
+    path: &Path,
+    node_count: usize,
+    item_codes: &[&str],
+) -> Result<Vec<WorkloadRow>, FileError> {
     let mut previous_time_us = 0;
     read_csv(path, |row: &WorkloadRow| {
         let WorkloadRow { depot, item, kind, .. } = row;
-        let node_count = scenario.node_count;
         ensure!(row.time_us >= previous_time_us, "time_ms is earlier than on the previous line");
         previous_time_us = row.time_us;
         ensure!(usize::from(*depot) < node_count, "depot is {depot}, but node_count is {node_count}");
-        ensure!(scenario.items.iter().any(|known| known.code == *item), "item {item:?} is not in the scenario");
+        ensure!(item_codes.contains(&item.as_str()), "item {item:?} is not in the scenario");
         ensure!(row.quantity > 0, "quantity must be above 0");
         ensure!(
             row.household.is_some() == (*kind == EntryKind::Issue),

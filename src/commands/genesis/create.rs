@@ -11,8 +11,8 @@ use slotledger_ledger::{
     Catalog, Date, Depot, Genesis, GenesisParameters, Item, LateIssuePolicy, Recipient, UtcOffset,
 };
 
-use super::key_files::{pair_depot_keys, read_named_keys};
 use crate::commands::import::FormatArguments;
+use crate::key_files::{pair_depot_keys, read_named_keys};
 use crate::output::{print_json, print_table};
 
 /// As the coordinator, write genesis.json and link-keys.json; neither is secret

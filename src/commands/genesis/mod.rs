@@ -2,9 +2,6 @@
 
 mod create;
 mod join;
-mod key_files;
-
-pub use key_files::read_named_keys;
 
 /// Start a ledger from public keys, or configure a depot's node for one
 #[derive(clap::Args)]

@@ -2,7 +2,7 @@
 
 use blst::{BLST_ERROR, MultiPoint, min_sig};
 
-use crate::Signature;
+use super::Signature;
 
 /// The name of this build's curve.
 pub const CURVE_NAME: &str = "BLS12-381";

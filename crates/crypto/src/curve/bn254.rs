@@ -8,7 +8,7 @@ use halo2curves::group::prime::PrimeCurveAffine;
 use halo2curves::group::{Curve, Group, GroupEncoding};
 use halo2curves::pairing::MillerLoopResult;
 
-use crate::Signature;
+use super::Signature;
 
 /// The name of this build's curve.
 pub const CURVE_NAME: &str = "BN254";

@@ -10,6 +10,7 @@ use slotledger_ledger::{Committee, Ledger};
 use crate::cipher::{Cipher, KeyId};
 use crate::control_frame::KeyGrant;
 use crate::membership::Membership;
+use crate::setting::{Attestation, Setting};
 use crate::time::{LocalTime, SECOND_US};
 use election::{Election, PeerTable};
 use keyring::Keyring;
@@ -20,21 +21,6 @@ const SWITCH_DELAY_US: i64 = 5 * SECOND_US;
 const ELECTION_INTERVAL_US: i64 = SECOND_US;
 /// After an ordinary commit, the peers seem to lag for up to this many times `Membership::recent_us`.
 const RING_FALLBACK_PERIODS: i64 = 2;
-
-/// What nodes must share to read each other's frames. Every change of the ring size rotates the key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Setting {
-    pub key_id: KeyId,
-    pub ring_size: u16,
-}
-
-/// The setting that a node's ledger prescribes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Attestation {
-    /// The height of the rotation; 0 for the installed key.
-    pub epoch: u32,
-    pub setting: Setting,
-}
 
 /// The time after the own ledger committed a rotation.
 #[derive(Clone, Copy)]

@@ -4,7 +4,7 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use slotledger_core_api::SubmitError;
 use slotledger_http_api::{DistinctFrom, RepetitionCheck};
-use slotledger_replica::{AdmissionError, DateAnswer, Draft, HostClock, Refusal, RepetitionDraft, StaleReason, View};
+use slotledger_replica::{AdmissionError, DateAnswer, Draft, Refusal, RepetitionDraft, StaleReason, View};
 use utoipa::ToSchema;
 
 use super::auth::Principal;
@@ -52,10 +52,6 @@ pub(super) fn parse_draft(shared: &Shared, mut body: JsonObject, principal: &Pri
         repetition,
         ..Draft::new(body.parse_fields()?, principal.name.clone(), principal.role)
     })
-}
-
-pub(crate) fn read_clock(shared: &Shared) -> HostClock {
-    shared.wall_clock.read_clock(shared.driver.read_uptime_us())
 }
 
 pub(super) fn convert_error(

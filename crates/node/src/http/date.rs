@@ -7,7 +7,6 @@ use chrono::{NaiveTime, Timelike};
 use slotledger_http_api::{DateReply, DateSource, DateStatement, Role};
 use slotledger_replica::{DateRefusal, HostClock};
 
-use super::admission::read_clock;
 use super::auth::Principal;
 use super::extract::{JsonObject, SharedState};
 use super::problem::Problem;
@@ -16,7 +15,7 @@ use crate::shared::Shared;
 /// Get the ledger's date and the depot's
 #[utoipa::path(get, path = "/v1/date", responses((status = 200, description = "The dates", body = DateReply)))]
 pub(super) async fn get_date(State(shared): SharedState) -> Json<DateReply> {
-    Json(describe_date(&shared, read_clock(&shared)))
+    Json(describe_date(&shared, shared.read_clock()))
 }
 
 /// State today's date at this depot
@@ -35,7 +34,7 @@ pub(super) async fn state_date(
         return Err(Problem::new(StatusCode::FORBIDDEN, "stating the date requires a supervisor token"));
     }
     let DateStatement { date, time } = body.parse_fields()?;
-    let (time_of_day_ms, clock) = (time.as_deref().map(parse_time_of_day_ms).transpose()?, read_clock(&shared));
+    let (time_of_day_ms, clock) = (time.as_deref().map(parse_time_of_day_ms).transpose()?, shared.read_clock());
     let ledger = shared.view.borrow().ledger.clone();
     shared.replica.lock().calendar.state_date(&ledger, date, time_of_day_ms, clock)?;
     Ok(Json(describe_date(&shared, clock)))

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 
-use super::admission::{DraftFields, convert_error, parse_draft, read_clock};
+use super::admission::{DraftFields, convert_error, parse_draft};
 use super::auth::Principal;
 use super::entry_reply::{create_reply, describe_submission};
 use super::extract::{JsonObject, PathParameter, QueryParameters, SharedState};
@@ -24,9 +24,9 @@ use super::problem::{Problem, QueryError, query_snapshot};
 use super::reading::{ReadParameters, ReadSnapshot, Readable};
 use super::reply_budget::SubmissionReply;
 use crate::clock_steps::read_clock_offset_ms;
-use crate::host_clock::get_unix_time;
 use crate::shared::Shared;
 use crate::storage::Reader;
+use crate::unix_time::get_unix_time;
 
 const MAX_ID_LENGTH: usize = 256;
 const MAX_SOURCE_LENGTH: usize = 1024;
@@ -156,7 +156,7 @@ fn admit_request(shared: &Shared, view: &View, reader: &Reader, attempt: &Attemp
         shared.clock_steps.lock().record_submission(ticket, read_clock_offset_ms());
         Ok(())
     };
-    let result = shared.replica.lock().admit_request(view, reader, attempt, read_clock(shared), submit);
+    let result = shared.replica.lock().admit_request(view, reader, attempt, shared.read_clock(), submit);
     result.map_err(|error| convert_error(shared, view, reader, error))
 }
 

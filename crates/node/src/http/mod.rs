@@ -44,10 +44,8 @@ use httpdate::HttpDate;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::admission::read_clock;
 use self::auth::Authenticator;
 use self::extract::SharedState;
-pub(crate) use self::offline_counter::describe_offline_counter;
 use self::problem::Problem;
 #[cfg(test)]
 pub(crate) use self::search::search_entries;

@@ -4,13 +4,11 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use slotledger_http_api::{OfflineCounter, OfflineCounterUpdate, Role};
-use slotledger_replica::ClosedReason;
 
-use super::admission::read_clock;
 use super::auth::Principal;
 use super::extract::{JsonObject, SharedState};
 use super::problem::Problem;
-use crate::shared::Shared;
+use crate::status::describe_offline_counter;
 
 /// Get the state of the offline counter
 #[utoipa::path(get, path = "/v1/offline-counter", responses((status = 200, description = "The state", body = OfflineCounter)))]
@@ -36,7 +34,7 @@ pub(super) async fn update_offline_counter(
     }
     let OfflineCounterUpdate { is_open, has_every_device_resent } = body.parse_fields()?;
     {
-        let (view, clock, mut replica) = (shared.view.borrow().clone(), read_clock(&shared), shared.replica.lock());
+        let (view, clock, mut replica) = (shared.view.borrow().clone(), shared.read_clock(), shared.replica.lock());
         let old_state = replica.offline;
         if has_every_device_resent {
             let create_problem =
@@ -59,19 +57,4 @@ pub(super) async fn update_offline_counter(
         problem
     })?;
     Ok(Json(describe_offline_counter(&shared)))
-}
-
-pub(crate) fn describe_offline_counter(shared: &Shared) -> OfflineCounter {
-    let (view, clock, replica) = (shared.view.borrow().clone(), read_clock(shared), shared.replica.lock());
-    let (policy, closed_reason) = (view.ledger.get_offline_policy(), replica.get_offline_date(&view, clock).err());
-    OfflineCounter {
-        is_enabled: policy.is_enabled,
-        collection: policy.collection,
-        is_open: closed_reason.is_none(),
-        can_open: closed_reason == Some(ClosedReason::NotOpened),
-        closed_reason: closed_reason.map(|reason| reason.to_string()),
-        last_date: view.ledger.get_last_offline_date(),
-        awaits_resend: replica.is_resend_awaited(&view),
-        unacknowledged_depots: view.ledger.list_unacknowledged_depots(),
-    }
 }

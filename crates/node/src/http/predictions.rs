@@ -19,7 +19,7 @@ use slotledger_ledger::EntryRequest;
 use slotledger_replica::{Series, View};
 use utoipa::ToSchema;
 
-use super::admission::{convert_error, parse_draft, read_clock};
+use super::admission::{convert_error, parse_draft};
 use super::auth::Principal;
 use super::entry_reply::describe_movements;
 use super::extract::{JsonObject, SharedState, read_body};
@@ -67,7 +67,7 @@ pub(super) async fn predict_outcome(
     let draft = parse_draft(&shared, body, &principal)?;
     query_snapshot(&shared, |view, reader| {
         let snapshot = readable.read_shared_state(&shared, view)?;
-        let result = shared.replica.lock().predict_outcome(view, reader, &draft, read_clock(&shared));
+        let result = shared.replica.lock().predict_outcome(view, reader, &draft, shared.read_clock());
         let (outcome, movements) = result.map_err(|error| convert_error(&shared, view, reader, error))?;
         let verdict = Verdict::new(&outcome, view.ledger.catalog()).with_movements(&movements, view.ledger.catalog());
         Ok(snapshot.create_reply(EntryPrediction { verdict, movements: describe_movements(movements, &view.ledger) }))
@@ -145,7 +145,7 @@ fn predict_next_entry(
     principal: &Principal,
 ) -> Result<Prediction, QueryError> {
     let draft = parse_draft(shared, JsonObject::from_slice(entry.get().as_bytes())?, principal)?;
-    let result = shared.replica.lock().extend_series(view, reader, series, &draft, read_clock(shared));
+    let result = shared.replica.lock().extend_series(view, reader, series, &draft, shared.read_clock());
     let (sequence, outcome) = result.map_err(|error| convert_error(shared, view, reader, error))?;
     let verdict = Verdict::new(&outcome, series.ledger().catalog());
     Ok(Prediction { sequence: Some(sequence), verdict, refusal: None })

@@ -5,7 +5,6 @@ use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{AtHeight, Stocktake, StocktakeRow};
 use slotledger_ledger::Ledger;
 
-use super::admission::read_clock;
 use super::extract::SharedState;
 use super::problem::{Problem, query_snapshot};
 use super::reading::{ReadParameters, ReadReply, Readable};
@@ -26,7 +25,7 @@ pub(super) async fn get_stocktake(
         let (series, after_sequence) = (replica.start_series(view, reader)?, replica.get_after_sequence(view, reader)?);
         let date = match view.get_stale_reason() {
             Some(_) => snapshot.date,
-            None => replica.calendar.get_today(&view.ledger, read_clock(&shared)).map_err(Problem::from)?,
+            None => replica.calendar.get_today(&view.ledger, shared.read_clock()).map_err(Problem::from)?,
         };
         let waybills = series.ledger().iter_waybills(Some(depot));
         Ok(snapshot.create_reply(Stocktake {

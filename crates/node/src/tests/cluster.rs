@@ -11,7 +11,7 @@ use super::fixture::{
     CLERK, Depot, NODE_COUNT, Reply, RunningNode, copy_directory, create_config, create_issue, create_key,
     create_parameters, wait_until,
 };
-use crate::host_clock::get_unix_time;
+use crate::unix_time::get_unix_time;
 use crate::{Config, create_vote_record, record_join};
 
 pub struct Cluster {

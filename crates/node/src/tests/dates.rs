@@ -12,7 +12,7 @@ use super::fixture::{
     wait_until,
 };
 use crate::Config;
-use crate::host_clock::get_unix_time;
+use crate::unix_time::get_unix_time;
 
 const JUMP_DAYS: u16 = 40;
 

@@ -12,8 +12,8 @@ use super::cluster::{Cluster, get_today};
 use super::fixture::{CLERK, Depot, Reply, RunningNode, create_issue};
 use super::restore::create_pending_submission;
 use super::storage::open_storage;
-use crate::host_clock::get_unix_time;
 use crate::storage::Reader;
+use crate::unix_time::get_unix_time;
 
 const HOUR_MS: u64 = 3_600_000;
 

@@ -16,9 +16,9 @@ use slotledger_ledger::{
 use super::{
     fields::{EntryPosition, Goods, Parties},
     movement_dates::{MovementDates, is_reclassification, may_be_reversal},
-    operations::{History, may_have_event},
+    operations::History,
     period::{Month, MonthReport, Period},
-    scan::{CommittedEntry, EntryKey, Scanner},
+    scan::{CommittedEntry, EntryKey, Scanner, may_have_event},
 };
 use crate::archive::{Archive, ArchiveError};
 

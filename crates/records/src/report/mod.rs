@@ -1,6 +1,5 @@
 //! Reports over an archive. Each row type has a `COLUMNS` constant for [`crate::spreadsheet::SpreadsheetWriter`].
 
-mod date_bounds;
 mod distribution;
 mod entries;
 mod exceptions;

@@ -6,13 +6,12 @@ use std::{
 };
 
 use slotledger_ledger::{
-    CardNumber, Date, Entry, EntryTime, HouseholdState, Movement, OperationLog, Proposal, RegisterEntry,
-    RegisterHistory,
+    CardNumber, Date, Entry, EntryTime, HouseholdState, OperationLog, Proposal, RegisterEntry, RegisterHistory,
 };
 
 use super::{
     period::list_corrected_dates,
-    scan::{CommittedEntry, Scanner},
+    scan::{CommittedEntry, Scanner, may_have_event},
 };
 use crate::archive::ArchiveError;
 
@@ -90,11 +89,4 @@ impl History {
         let household = [handover_time, time].into_iter().find_map(|time| self.register.find_household(number, time));
         household.unwrap_or_else(|| self.register.get_holder(number, time))
     }
-}
-
-/// Returns whether an applied entry moved no stock, or that of two depots as only officers can.
-pub(super) fn may_have_event(applied_flags: &[bool], movements: &[Movement]) -> bool {
-    let entries = movements.chunk_by(|left, right| left.entry_index == right.entry_index);
-    let ordinary_count = entries.filter(|entry| entry.iter().all(|movement| movement.depot == entry[0].depot)).count();
-    ordinary_count < applied_flags.iter().filter(|&&is_applied| is_applied).count()
 }

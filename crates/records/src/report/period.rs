@@ -13,7 +13,7 @@ use serde::{Serialize, Serializer};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Catalog, Date, Entry, Genesis, ItemIndex, MovementKind};
 
-use super::{operations::may_have_event, scan::Scanner};
+use super::scan::{Scanner, may_have_event};
 use crate::archive::{Archive, ArchiveError, Segment, Totals};
 
 /// A calendar month. Its text form is `YYYY-MM`.

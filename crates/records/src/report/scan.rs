@@ -256,3 +256,10 @@ fn map_segment<T>(
     counter.into_inner().result?;
     Ok((results, payload))
 }
+
+/// Returns whether an applied entry moved no stock, or that of two depots as only officers can.
+pub(super) fn may_have_event(applied_flags: &[bool], movements: &[Movement]) -> bool {
+    let entries = movements.chunk_by(|left, right| left.entry_index == right.entry_index);
+    let ordinary_count = entries.filter(|entry| entry.iter().all(|movement| movement.depot == entry[0].depot)).count();
+    ordinary_count < applied_flags.iter().filter(|&&is_applied| is_applied).count()
+}

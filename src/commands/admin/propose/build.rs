@@ -15,7 +15,7 @@ use slotledger_ledger::{
 
 use super::change::Change;
 use super::draft::Draft;
-use crate::commands::genesis::read_named_keys;
+use crate::key_files::read_named_keys;
 
 /// Resolves the names and quantities in `change`, which follows the operations of `draft`.
 pub fn build_operation(

@@ -5,12 +5,12 @@ use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Entry, Ledger, Outcome};
 use slotledger_replica::{Position, Submission, SubmissionState};
 
-use crate::host_clock::get_unix_time;
 use crate::storage::error::StorageFault;
 use crate::storage::gaps::select_gaps;
 use crate::storage::index::effects::{UNMATCHED_TICKET, insert_reversal};
 use crate::storage::index::unmatched_entries;
 use crate::storage::rows::{StoredBlock, decode_submission};
+use crate::unix_time::get_unix_time;
 
 /// Fills `orphan_entries` again from the blocks, unless it was complete from the start. `ledger` is the stored state.
 pub(super) fn expand_unmatched_entries(

@@ -10,10 +10,10 @@ use slotledger_ledger::Genesis;
 use super::committed_entries::CommittedEntries;
 use super::old_database::OldDatabase;
 use super::swap::{RESTORED_FILE, STAGING_DIRECTORY, finish_replacement};
-use crate::host_clock::get_unix_time;
 use crate::storage::error::{StorageError, run_in_directory};
 use crate::storage::files::{DATABASE_FILE, WAL_FILE, ignore_not_found, sync_directory};
 use crate::storage::{Storage, Writer};
+use crate::unix_time::get_unix_time;
 
 /// A new database inside a locked data directory. Dropping it deletes it.
 pub(crate) struct Replacement {

@@ -1,5 +1,7 @@
 //! The date on which each movement physically happened. `docs/records.md` states the rules.
 
+mod bounds;
+
 use std::{
     collections::HashMap,
     io::{Read, Seek},
@@ -10,11 +12,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, Entry, EntryTime, ItemIndex, LotCode, Movement, MovementKind};
 
+use self::bounds::{MovementKey, get_movement_key, list_arrival_bounds, list_count_bounds};
 use super::{
-    date_bounds::{MovementKey, get_movement_key, list_arrival_bounds, list_count_bounds},
-    operations::may_have_event,
     period::{Month, list_corrected_dates},
-    scan::{CommittedEntry, EntryKey, Scanner},
+    scan::{CommittedEntry, EntryKey, Scanner, may_have_event},
 };
 use crate::archive::ArchiveError;
 

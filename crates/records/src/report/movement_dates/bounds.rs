@@ -11,11 +11,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Entry, EntryTime, ItemIndex, LotCode, Movement, MovementKind};
 
-use super::{
-    movement_dates::{MovementDates, MovementTime},
-    scan::{CommittedEntry, EntryKey, Scanner},
-};
+use super::{MovementDates, MovementTime};
 use crate::archive::ArchiveError;
+use crate::report::scan::{CommittedEntry, EntryKey, Scanner};
 
 /// The movements of one item and lot in one entry.
 pub(super) type MovementKey = (EntryTime, ItemIndex, Option<LotCode>);
