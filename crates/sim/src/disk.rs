@@ -13,6 +13,22 @@ use slotledger_ledger::{
 };
 use slotledger_replica::{Candidate, Gap, Store, Submission, SubmissionState, Transaction, WriteBatch};
 
+/// What a wipe or a rollback of a node's data directory does to the vote record beside its key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RecordFault {
+    /// The record survives.
+    #[default]
+    None,
+    /// Only the key is restored.
+    Missing,
+    /// The key's directory is restored from a backup that predates the first vote.
+    FirstBackup,
+    /// The record is restored from a copy that is as old as the data directory.
+    Copy,
+    /// The record's own file returns to the same moment as the data directory, as with an image of the machine.
+    Image,
+}
+
 /// The synced blocks and checkpoints.
 #[derive(Clone, Default)]
 pub struct Chain {

@@ -3,7 +3,6 @@
 //! The same scenario and [`Settings`] give the same record, byte for byte. [`search`] draws random scenarios.
 
 mod disk;
-mod faults;
 mod history;
 mod host;
 mod link_probe;
@@ -19,7 +18,7 @@ mod selection;
 mod simulation;
 mod world;
 
-pub use faults::RecordFault;
+pub use disk::RecordFault;
 pub use safety::Violation;
 pub use selection::select_hostile_nodes;
 pub use simulation::{Run, Settings, SetupError, Simulation, simulate};

@@ -100,6 +100,27 @@ impl Elimination {
     }
 }
 
+pub(super) fn derive_coefficients(index: u16, source_count: usize) -> Vec<u8> {
+    let mut coefficients = vec![0; source_count];
+    match coefficients.get_mut(usize::from(index)) {
+        Some(coefficient) => *coefficient = 1,
+        None => {
+            blake3::Hasher::new().update(&index.to_le_bytes()).finalize_xof().fill(&mut coefficients);
+            coefficients.iter_mut().for_each(|coefficient| *coefficient = (*coefficient).max(1));
+        }
+    }
+    coefficients
+}
+
+/// Solves the first independent `rows`. Returns the concatenated sources, if the rank suffices.
+pub(super) fn solve_equations(mut rows: impl Iterator<Item = Vec<u8>>, source_count: usize) -> Option<Vec<u8>> {
+    let mut elimination = Elimination::new(source_count);
+    while !elimination.is_complete() {
+        elimination.add_row(rows.next()?);
+    }
+    Some((0..source_count).map(|column| elimination.find_solution(column)).collect::<Option<Vec<_>>>()?.concat())
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::collection::vec;

@@ -7,7 +7,7 @@ use reed_solomon_erasure::galois_8::mul_slice_xor;
 use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_link::GridTime;
 
-use super::elimination::Elimination;
+use super::elimination::{derive_coefficients, solve_equations};
 use super::fragments::{Fragments, combine_pieces};
 use crate::wire::{Fragment, ObjectId, ObjectKind, SYMBOL_INDEX_COUNT, Symbol};
 
@@ -40,18 +40,6 @@ pub fn compute_object_id(object: &[u8]) -> ObjectId {
 /// Returns the index of a symbol that is sent at `time`. Symbols within about 14 s have different ones.
 pub fn get_repair_index(time: GridTime) -> u16 {
     FIRST_REPAIR_INDEX + (time.0 / 3900).rem_euclid((SYMBOL_INDEX_COUNT - FIRST_REPAIR_INDEX).into()) as u16
-}
-
-pub(super) fn derive_coefficients(index: u16, source_count: usize) -> Vec<u8> {
-    let mut coefficients = vec![0; source_count];
-    match coefficients.get_mut(usize::from(index)) {
-        Some(coefficient) => *coefficient = 1,
-        None => {
-            blake3::Hasher::new().update(&index.to_le_bytes()).finalize_xof().fill(&mut coefficients);
-            coefficients.iter_mut().for_each(|coefficient| *coefficient = (*coefficient).max(1));
-        }
-    }
-    coefficients
 }
 
 /// A whole object, cut into source symbols.
@@ -323,15 +311,6 @@ fn parse_sources(symbol: &Symbol, sources: &[u8]) -> Option<Encoder> {
     let object = rest.get(OBJECT_HEADER_BYTES - length.len()..)?.get(..u16::from_le_bytes(*length).into())?;
     Encoder::new(symbol.kind, object, symbol.data.len())
         .filter(|encoder| encoder.is_named_by(symbol) && encoder.sources == sources)
-}
-
-/// Solves the first independent `rows`. Returns the concatenated sources, if the rank suffices.
-pub(super) fn solve_equations(mut rows: impl Iterator<Item = Vec<u8>>, source_count: usize) -> Option<Vec<u8>> {
-    let mut elimination = Elimination::new(source_count);
-    while !elimination.is_complete() {
-        elimination.add_row(rows.next()?);
-    }
-    Some((0..source_count).map(|column| elimination.find_solution(column)).collect::<Option<Vec<_>>>()?.concat())
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@
 
 use reed_solomon_erasure::galois_8::mul_slice_xor;
 
-use super::erasure::{derive_coefficients, solve_equations};
+use super::elimination::{derive_coefficients, solve_equations};
 use crate::wire::{Fragment, Symbol};
 
 /// The most pieces of an object with fragments. It bounds the work of a decoding.

@@ -7,7 +7,6 @@ use super::idle::MAX_PAUSE_US;
 use super::lease_time::{MIN_BLOCK_SLOTS, MIN_PROPOSAL_SLOTS};
 use super::planner::Planner;
 use super::state::Leader;
-use crate::airtime::RELEASE_LEVEL;
 use crate::timing::SLOT_US;
 
 /// The least duration of a round at an empty budget. It falls to 0 at a full one.
@@ -29,11 +28,4 @@ impl Leader {
         let pause_count = (delay_us + MAX_PAUSE_US - 1) / MAX_PAUSE_US;
         (0..pause_count).for_each(|_| planner.prepend_wait(delay_us / pause_count));
     }
-}
-
-/// Returns whether the leader must leave the channel to a node with more airtime. If no node has any, shorter terms
-/// would only add elections.
-pub fn is_airtime_exhausted(context: &Context) -> bool {
-    context.airtime_level.is_some_and(|level| level < RELEASE_LEVEL)
-        && context.start.slot() > context.tenure.start + context.timing.get_short_term_slots()
 }

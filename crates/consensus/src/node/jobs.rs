@@ -7,12 +7,12 @@ use slotledger_crypto::{Aggregate, NodeIndex, Signature};
 use slotledger_link::{GridTime, LocalTime};
 use slotledger_state_sync::{Downloader, SegmentOutcome};
 
-use super::parity::Decoded;
 use crate::batch::{OfferedBatch, PairKey};
 use crate::catch_up::change_proofs::VerifiedProof;
 use crate::catch_up::divergence::Mismatch;
 use crate::catch_up::segment::VerifiedSegment;
 use crate::chain::AttestedBlock;
+use crate::dissemination::coded_round::Decoded;
 use crate::dissemination::erasure::Encoder;
 use crate::election::censorship::OverheardBatch;
 use crate::election::leadership::Support;

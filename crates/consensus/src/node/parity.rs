@@ -5,6 +5,7 @@ use slotledger_link::GridTime;
 
 use super::jobs::Computed;
 use super::state::Node;
+use crate::dissemination::coded_round::{CodedRound, Decoded};
 use crate::dissemination::erasure::{Encoder, get_repair_index};
 use crate::dissemination::parity::ChunkCode;
 use crate::schedule::{Duty, Schedule};
@@ -17,28 +18,6 @@ const MAX_ZERO_COUNT: usize = 2;
 const MAX_INVALID_DEPOT_COUNT: usize = 2;
 /// Owners send parity for this long after the start of the proposal's plan, which is about its own transfer.
 const OWNER_PARITY_US: i64 = 3 * SLOT_US;
-
-/// The chunks of the latest plan with parity, until the plan after their proposal.
-pub(super) struct CodedRound {
-    pub code: ChunkCode,
-    plan_start: GridTime,
-    /// The start of the last granted chunk, after which owners send parity.
-    chunks_end: GridTime,
-    /// The proposal that names the chunks, until it is restored.
-    proposal: Option<(ObjectId, InlineProposal)>,
-    /// The number of parity frames in the last decoding.
-    decoded_count: Option<usize>,
-    is_decoding: bool,
-    /// Whether the parity of a large block was wrong or too little, so that the nodes lack chunks.
-    pub has_failed: bool,
-}
-
-/// The result of a decoding for the plan with this start.
-pub enum Decoded {
-    /// The recovered chunks, unless the parity is wrong.
-    Chunks(GridTime, Option<Vec<(u16, Vec<u8>)>>),
-    Proposal(GridTime, Option<Encoder>),
-}
 
 /// Returns the proposal in `inline`, if its identifier is `id` with one of `certificates` and with the chunks of `code`.
 fn expand_proposal(

@@ -9,7 +9,6 @@ use slotledger_crypto::{Digest, NodeIndex, NodeSet};
 use slotledger_link::{GridTime, Link, LocalTime};
 use slotledger_state_sync::Downloader;
 
-use super::parity::CodedRound;
 use crate::active_plan::ActivePlan;
 use crate::airtime::AirtimeBudget;
 use crate::catch_up::change_proofs::{ProofReceiver, ProofServer};
@@ -20,6 +19,7 @@ use crate::catch_up::segment_queue::SegmentQueue;
 use crate::catch_up::state_sync::StateSync;
 use crate::catch_up::trusted_committee::CommitteeTrust;
 use crate::chain::{AttestedBlock, Candidate, Chain};
+use crate::dissemination::coded_round::CodedRound;
 use crate::dissemination::objects::Dissemination;
 use crate::dissemination::overheard::OverheardChunks;
 use crate::election::candidacy::Candidacy;

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::codec::encode;
-use super::frame::SYMBOL_HEADER_BYTES;
 use super::plan::{Plan, Section, ShortTime, Transfer};
+use super::symbols::SYMBOL_HEADER_BYTES;
 
 /// What a plan adds to the signed plan of the poll before it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::codec::encode;
 use super::fields::Votes;
-use super::frame::Parity;
+use super::symbols::Parity;
 
 /// An encoded proposal, without the certificate that the previous plan has published.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

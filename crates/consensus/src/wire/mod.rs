@@ -18,6 +18,7 @@ mod plan;
 mod proposal;
 mod report;
 mod survey_part;
+mod symbols;
 
 pub use bounds::{MAX_HEIGHT, MAX_SEGMENT_INDEX, MAX_SLOT, Slot};
 pub use codec::{WireError, decode, encode};
@@ -31,3 +32,4 @@ pub use plan::*;
 pub use proposal::*;
 pub use report::*;
 pub use survey_part::{LinkLevel, SurveyPart};
+pub use symbols::*;

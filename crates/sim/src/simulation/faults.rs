@@ -8,25 +8,9 @@ use slotledger_adversary::{Adversary, Identity, find_hostile_fault, select_coali
 use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_scenario::{Fault, FaultKind, FaultNodes, to_seconds};
 
-use crate::Simulation;
-use crate::disk::Disk;
+use super::Simulation;
+use crate::disk::{Disk, RecordFault};
 use crate::queue::{Event, EventQueue};
-
-/// What a wipe or a rollback of a node's data directory does to the vote record beside its key.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum RecordFault {
-    /// The record survives.
-    #[default]
-    None,
-    /// Only the key is restored.
-    Missing,
-    /// The key's directory is restored from a backup that predates the first vote.
-    FirstBackup,
-    /// The record is restored from a copy that is as old as the data directory.
-    Copy,
-    /// The record's own file returns to the same moment as the data directory, as with an image of the machine.
-    Image,
-}
 
 /// The progress of one fault.
 pub struct FaultState {

@@ -1,5 +1,7 @@
 //! Setup and the event loop.
 
+mod faults;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -15,7 +17,7 @@ use slotledger_medium::{Channel, ConfigError, Delivery, MeasuredLink};
 use slotledger_replica::Refusal;
 use slotledger_scenario::{DepotClient, FrameRow, RunRecord, Scenario};
 
-use crate::faults::FaultState;
+use self::faults::FaultState;
 use crate::history::store_history;
 use crate::host::Host;
 use crate::profile::Profile;
