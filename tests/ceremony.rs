@@ -1,4 +1,4 @@
-//! The deployment in `docs/operations.md`: `keygen`, `genesis`, `medium` and `node`, then the client commands.
+//! The deployment in `docs/deployment.md`: `keygen`, `genesis`, `medium` and `node`, then the client commands.
 
 mod fixture;
 

@@ -1,4 +1,4 @@
-//! Runs every `sh` block of the operator pages, on machines that are directories.
+//! Runs every `sh` block of the tutorial and the operator pages, on machines that are directories.
 //!
 //! `tests/data/machine.sh` replaces the system's commands. If the test runs as root, the service's user is `nobody`.
 
@@ -22,11 +22,26 @@ use slotledger_http_api::BlockReply;
 use slotledger_node::Config;
 use tempfile::TempDir;
 
-const PAGES: [&str; 2] = [include_str!("../docs/operations.md"), include_str!("../docs/administration.md")];
+const TUTORIAL: &str = include_str!("../docs/tutorial.md");
+const DEPLOYMENT: &str = include_str!("../docs/deployment.md");
+const OPERATIONS: &str = include_str!("../docs/operations.md");
+const ADMINISTRATION: &str = include_str!("../docs/administration.md");
 const DEPOTS: [&str; 4] = ["hilltop", "lakeside", "mill-road", "riverside"];
 const OFFICERS: [&str; 2] = ["amina", "bao"];
 const NEW_MACHINE: &str = "spare";
-const REGISTER: &str = "Card number;Household size;Home depot\r\nSV-0412-00731;3;Hilltop\r\n";
+/// In g, after the first distribution day.
+const RICE_STOCK: u64 = 40 * 25_000 - 12_500 - 2 * 25_000 - 6000;
+
+/// Returns the content of each code block of `page` that is marked as `language`.
+fn list_blocks(page: &'static str, language: &str) -> Vec<&'static str> {
+    let fence = format!("```{language}\n");
+    Vec::from_iter(page.split(&fence).skip(1).map(|section| section.split_once("```").unwrap().0))
+}
+
+/// Returns the rest of the line of `output` after the last `prefix`.
+fn find_value<'a>(output: &'a str, prefix: &str) -> &'a str {
+    output.rsplit_once(prefix).unwrap().1.lines().next().unwrap()
+}
 
 struct Deployment {
     directory: TempDir,
@@ -40,7 +55,8 @@ struct Deployment {
 }
 
 impl Deployment {
-    fn create() -> Self {
+    /// `tested_pages` are the pages whose blocks [`Self::assert_all_blocks_ran`] requires.
+    fn create(tested_pages: &[&'static str]) -> Self {
         let directory = tempfile::Builder::new().permissions(Permissions::from_mode(0o755)).tempdir().unwrap();
         let create_directory = |path: &str| fs::create_dir_all(directory.path().join(path)).unwrap();
         ["bin", "usb/depots", "usb/officers"].into_iter().for_each(create_directory);
@@ -53,14 +69,14 @@ impl Deployment {
             symlink(concat!(env!("CARGO_MANIFEST_DIR"), "/deploy"), root.join("deploy")).unwrap();
         }
         fs::write(directory.path().join("usb/catalog.toml"), include_str!("../deploy/catalog.toml")).unwrap();
-        fs::write(directory.path().join("usb/register.csv"), REGISTER).unwrap();
-        let sections = PAGES.iter().flat_map(|page| page.split("```sh\n").skip(1));
-        let blocks = Vec::from_iter(sections.map(|section| section.split_once("```").unwrap().0));
+        let register = String::from_iter(list_blocks(DEPLOYMENT, "csv")[0].split_inclusive('\n').map(str::trim_start));
+        fs::write(directory.path().join("usb/register.csv"), register).unwrap();
+        let blocks = [DEPLOYMENT, OPERATIONS, ADMINISTRATION].map(|page| list_blocks(page, "sh")).concat();
         Self {
             directory,
             medium_address: UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap(),
             listen_addresses: find_free_addresses(DEPOTS.len() + 1).unwrap(),
-            unused_blocks: BTreeSet::from_iter(blocks.clone()).into(),
+            unused_blocks: BTreeSet::from_iter(tested_pages.iter().flat_map(|page| list_blocks(page, "sh"))).into(),
             blocks,
             process_groups: RefCell::default(),
         }
@@ -112,7 +128,6 @@ impl Deployment {
             ("/media/usb", self.get_path("usb").display().to_string()),
             ("127.0.0.1:7000", self.medium_address.to_string()),
             ("127.0.0.1:7001", listen_address.to_string()),
-            ("--base-port 7000", "--base-port 0".to_owned()),
         ];
         let script = replacements.iter().fold(script.to_owned(), |script, (old, new)| script.replace(old, new));
         let log = tempfile::NamedTempFile::new_in(&self.directory).unwrap();
@@ -150,6 +165,37 @@ impl Deployment {
         let fingerprint = output.split_whitespace().last().unwrap();
         assert!(self.run_block(&DEPOTS, "genesis join").contains(fingerprint), "{output}");
         self.run_block(&DEPOTS, "systemctl enable");
+        assert!(self.run_block(&DEPOTS, "--role supervisor").contains("ready at height"));
+    }
+
+    /// Books the first distribution day at the first depot. Returns the output of its evening.
+    fn distribute_rations(&self) -> String {
+        self.run_block(&DEPOTS[..1], "submit receive");
+        assert!(self.run_block(&DEPOTS[..1], "submit issue").contains("lot AX-7"));
+        self.run_block(&DEPOTS[..1], "submit late_issue")
+    }
+
+    /// Publishes at the first depot with the block that contains `text`, and approves. Returns the first output.
+    fn approve_operation(&self, text: &str) -> String {
+        let output = self.run_block(&DEPOTS[..1], text);
+        fs::write(self.get_path("proposal-id"), find_value(&output, "\nproposal ")).unwrap();
+        self.run_block(&OFFICERS[..1], "admin approve");
+        assert!(self.run_block(&OFFICERS[1..], "admin approve").contains(r#"1 of 2 approvals: ["amina"]"#));
+        output
+    }
+
+    /// Starts the node of [`NEW_MACHINE`] from an archive. `proposal_output` has the fingerprint of its link key.
+    fn start_new_machine(&self, proposal_output: &str) {
+        let fingerprint = find_value(proposal_output, "must print the fingerprint ");
+        self.run_block(&DEPOTS[..1], "export archive /media");
+        assert!(self.run_block(&[NEW_MACHINE], "genesis join").contains(fingerprint));
+        self.run_block(&[NEW_MACHINE], "   sudo -u slotledger slotledger restore");
+        self.run_block(&[NEW_MACHINE], "systemctl enable");
+        self.run_block(&[NEW_MACHINE], "--role supervisor");
+    }
+
+    fn assert_all_blocks_ran(&self) {
+        assert_eq!(self.unused_blocks.take(), BTreeSet::new(), "blocks that the test does not run");
     }
 
     /// Proposes at the first depot with the block that contains `text`, signs and submits. Returns the first output.
@@ -170,54 +216,98 @@ impl Drop for Deployment {
 }
 
 #[test]
-fn every_procedure_of_the_manual_runs() {
-    let deployment = Deployment::create();
-    let [hilltop, lakeside, mill_road, riverside] = DEPOTS;
-    deployment.start_ledger();
-    deployment.run_block(&[hilltop], "token add");
-    let client = deployment.connect_when_ready(hilltop);
+fn tutorial_prints_its_outputs() {
+    let deployment = Deployment::create(&[]);
+    deployment.run_block(&DEPOTS[..1], "useradd");
+    let mut script = list_blocks(TUTORIAL, "sh").concat().replace("--base-port 7000", "--base-port 0");
+    for line_number in 1..=4 {
+        let url_command = format!(r#"$(grep '"url"' valley/cluster.json | sed -n {line_number}p | cut -d'"' -f4)"#);
+        script = script.replace(&format!("http://127.0.0.1:700{line_number}"), &url_command);
+    }
+    // One of the tutorial's issues is rejected, so its shell does not exit on an error.
+    let output = deployment.run_script(DEPOTS[0], &format!("set +e\n{script}"));
 
-    let output = deployment.run_block(&[hilltop], "submit receive");
-    let rice_stock = 40 * 25_000 - 12_500 - 2 * 25_000 - 6000;
-    assert!(output.contains("lot AX-7") && output.contains("931.5 kg"), "{output}");
-    assert_eq!(get_stock(&client, 0, "rice"), rice_stock);
-    let issue = client.get_entry("till-2/0041", 0).unwrap().unwrap();
+    let mut remaining_output = output.as_str();
+    for expected in list_blocks(TUTORIAL, "text").concat().lines().flat_map(|line| line.split("...")) {
+        let split = remaining_output.split_once(expected);
+        remaining_output = split.unwrap_or_else(|| panic!("{expected:?} is missing or out of order in:\n{output}")).1;
+    }
+    assert_eq!(output.matches("error:").count(), 1, "{output}");
+}
+
+#[test]
+fn deployment_guide_leads_to_the_monthly_reports() {
+    let deployment = Deployment::create(&[DEPLOYMENT]);
+    let hilltop = DEPOTS[0];
+    deployment.start_ledger();
+    let client = deployment.connect(hilltop);
+    assert!(deployment.run_block(&[hilltop], "slotledger survey").contains("of 4 depots"));
+    deployment.approve_operation("set-coordinators");
+    assert_eq!(client.read::<Value>("/v1/admin", &[]).unwrap()["coordinators"], json!([0, 1, 2]));
+
+    deployment.run_block(&[NEW_MACHINE], "useradd");
+    deployment.run_block(&[NEW_MACHINE], "keygen --output /etc");
+    deployment.run_script(NEW_MACHINE, "mkdir /media/usb/wave; mv /media/usb/depots/spare.pub /media/usb/wave");
+    deployment.start_new_machine(&deployment.approve_operation("add-depots"));
+    let committee: Value = deployment.connect(NEW_MACHINE).read("/v1/committee", &[]).unwrap();
+    assert_eq!(committee["quorum"], 4);
+
+    let output = deployment.distribute_rations();
+    assert!(output.contains("931.5 kg"), "{output}");
+    assert_eq!(get_stock(&client, 0, "rice"), RICE_STOCK);
     let entries: Value = client.read("/v1/entries", &[("card", "sv-0412-00731".into())]).unwrap();
     assert_eq!([&entries["entries"][0]["entry"]["kind"], &entries["entries"][1]["id"]], ["late_issue", "till-2/0041"]);
     let waybill = client.read::<Value>("/v1/waybills", &[]).unwrap()["waybills"][0].take();
     assert_eq!([&waybill["receiver_name"], &waybill["reference"]], ["Lakeside", "TRK-12"]);
-    deployment.run_block(&[hilltop], "stocktake open");
-    let sheet = fs::read_to_string(deployment.get_path("hilltop/stocktake.csv")).unwrap();
-    assert!(sheet.contains("count,amoxicillin,AX-7,2099-07-31,,"), "{sheet}");
 
-    let output = deployment.run_block(&[hilltop], "set-ration");
-    let id = output.rsplit_once("\nproposal ").unwrap().1.lines().next().unwrap();
-    fs::write(deployment.get_path("proposal-id"), id).unwrap();
-    deployment.run_block(&OFFICERS[..1], "admin approve");
-    assert!(deployment.run_block(&OFFICERS[1..], "admin approve").contains(r#"1 of 2 approvals: ["amina"]"#));
+    deployment.run_block(&[hilltop], "stocktake open");
+    let sheet_path = deployment.get_path("hilltop/stocktake.csv");
+    let sheet = fs::read_to_string(&sheet_path).unwrap();
+    let row = "count,amoxicillin,AX-7,2099-07-31,";
+    fs::write(sheet_path, sheet.replace(&format!("{row},"), &format!("{row}390,"))).unwrap();
+    deployment.run_block(&[hilltop], "import stocktake.csv");
+    assert_eq!(get_stock(&client, 0, "amoxicillin"), 390, "{sheet}");
+
+    assert!(deployment.run_block(&[hilltop], "report monthly").contains("valid up to height"));
+    let read_report = |name: &str| fs::read_to_string(deployment.get_path(&format!("usb/{name}.csv"))).unwrap();
+    assert!(read_report("monthly").contains(&format!(",{RICE_STOCK},")));
+    assert!(["late_issue", "count_difference"].iter().all(|kind| read_report("exceptions").contains(kind)));
+    deployment.assert_all_blocks_ran();
+}
+
+#[test]
+fn every_procedure_of_operators_and_officers_runs() {
+    let deployment = Deployment::create(&[OPERATIONS, ADMINISTRATION]);
+    let [hilltop, lakeside, mill_road, riverside] = DEPOTS;
+    deployment.start_ledger();
+    deployment.run_block(&[hilltop], "token revoke");
+    let client = deployment.connect(hilltop);
+    deployment.distribute_rations();
+    let issue = client.get_entry("till-2/0041", 0).unwrap().unwrap();
+
+    deployment.approve_operation("set-ration");
     let household: Value = client.read("/v1/households/SV-0412-00731", &[]).unwrap();
     assert_eq!(household["home_depot_name"], "Hilltop");
     assert_eq!(household["allowances"][0]["remaining"], 3 * 10_000 - 12_500 - 6000);
 
     // Lakeside loses its disk, and Riverside its node.
-    deployment.run_block(&[hilltop], "export archive");
+    deployment.run_block(&[hilltop], "export archive /media");
     deployment.run_script(lakeside, "systemctl stop slotledger; rm -r /var/lib/slotledger");
     deployment.run_block(&[lakeside], "useradd");
-    assert!(deployment.run_block(&[lakeside], "slotledger restore").contains("height was 0"));
+    assert!(deployment.run_block(&[lakeside], "systemctl stop").contains("height was 0"));
     let block: BlockReply = deployment.connect_when_ready(lakeside).get_block(issue.height.unwrap()).unwrap();
     let entry = &block.entries[issue.index.unwrap() as usize];
-    assert_eq!(json!([entry.submitted_by, entry.entry.household]), json!(["Amina", "SV-0412-00731"]));
+    assert_eq!(json!([entry.submitted_by, entry.entry.household]), json!(["Chidi", "SV-0412-00731"]));
 
     deployment.run_script(riverside, "systemctl stop slotledger");
     deployment.run_block(&[NEW_MACHINE], "useradd");
     deployment.run_block(&[NEW_MACHINE], "keygen --output /etc");
     let output = deployment.commit_operation("replace-key");
-    let fingerprint = output.split_once("must print the fingerprint ").unwrap().1.lines().next().unwrap();
-    deployment.run_block(&[hilltop], "export archive");
+    deployment.start_new_machine(&output);
     // At Lakeside this is the second `genesis join`.
-    assert!(deployment.run_block(&[NEW_MACHINE, lakeside], "genesis join").contains(fingerprint));
-    deployment.run_block(&[NEW_MACHINE], "slotledger restore");
-    assert_eq!(get_stock(&deployment.connect_when_ready(NEW_MACHINE), 0, "rice"), rice_stock);
+    let fingerprint = find_value(&output, "must print the fingerprint ");
+    assert!(deployment.run_block(&[lakeside], "genesis join").contains(fingerprint));
+    assert_eq!(get_stock(&deployment.connect(NEW_MACHINE), 0, "rice"), RICE_STOCK);
 
     // Two of the four depots lose their disks.
     for machine in [lakeside, mill_road] {
@@ -246,7 +336,5 @@ fn every_procedure_of_the_manual_runs() {
     }
 
     assert!(deployment.run_block(&[lakeside], "daemon-reload").contains("ready at height"));
-    deployment.run_block(&[hilltop], "cluster up");
-    wait_until("the cluster is up", || deployment.get_path("hilltop/valley/cluster.json").exists().then_some(()));
-    assert_eq!(deployment.unused_blocks.take(), BTreeSet::new(), "blocks that the test does not run");
+    deployment.assert_all_blocks_ran();
 }

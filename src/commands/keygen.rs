@@ -9,7 +9,7 @@ use crate::output::{print_json, print_line};
 
 /// Create a key pair for a depot or an officer
 ///
-/// Writes STEM.key, which is secret and stays on this machine, and STEM.pub, which goes to the coordinator.
+/// Writes STEM.key, which is secret and stays on this machine, and STEM.pub, which goes to the organizer.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The path of both files, without an extension
@@ -31,7 +31,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         );
     }
     print_line(format!(
-        "Keep {} on this machine. Send {} to the coordinator.",
+        "Keep {} on this machine. Send {} to the organizer.",
         secret_key_path.display(),
         public_key_path.display()
     ))

@@ -1,4 +1,4 @@
-"""Runs the key ceremony of docs/operations.md for nodes at given addresses, and writes their `cluster.json`."""
+"""Runs the key ceremony of docs/deployment.md for nodes at given addresses, and writes their `cluster.json`."""
 
 import json
 import subprocess

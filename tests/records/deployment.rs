@@ -1,4 +1,4 @@
-//! Four depots that are deployed with the commands of `docs/operations.md`.
+//! Four depots that are deployed with the commands of `docs/deployment.md`.
 
 use std::fs;
 use std::net::{SocketAddr, UdpSocket};

@@ -16,14 +16,14 @@ use crate::output::{print_diagnostic, print_json, print_table};
 
 /// At a depot, decrypt the link key and write node.toml with a new token for each role
 ///
-/// Compare the printed fingerprint with the coordinator's before you start the node. If node.toml exists, the command
+/// Compare the printed fingerprint with the organizer's before you start the node. If node.toml exists, the command
 /// installs the link key and the given options, and keeps the tokens and all other settings.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The coordinator's genesis.json; the node reads it from this path
+    /// The organizer's genesis.json; the node reads it from this path
     #[arg(long = "genesis", value_name = "FILE")]
     genesis_path: PathBuf,
-    /// The coordinator's link-keys.json
+    /// The organizer's link-keys.json
     #[arg(long = "link-keys", value_name = "FILE")]
     sealed_link_key_path: PathBuf,
     /// This depot's .key file; the node reads it from this path
