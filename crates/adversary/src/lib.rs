@@ -1,4 +1,4 @@
-//! Hostile strategies for fault injection. `docs/simulation.md` describes each one.
+//! Hostile strategies for fault injection. [`slotledger_scenario::Strategy`] describes each one.
 //!
 //! An [`Adversary`] sits between an unmodified [`Node`](slotledger_consensus::Node) and its radio. The core keeps the
 //! clock, the ledger and the schedule; the strategy decides what the core receives and what goes on air in its turns.

@@ -1,7 +1,15 @@
 //! What a node needs from its radio. Times are microseconds on the radio's own clock.
 //!
-//! A driver implements [`RadioConnector`] and [`Radio`]; [`RadioParameters`] describe its hardware. `docs/development.md`
-//! lists the tolerances.
+//! A driver implements [`RadioConnector`] and [`Radio`]; [`RadioParameters`] describe its hardware. It must keep
+//! these tolerances:
+//!
+//! - Its clock never decreases or wraps, and its rate error is within ±40 ppm. It may restart at any value with the node.
+//! - It transmits each frame that it gets between [`MIN_LEAD_US`] and [`MAX_LEAD_US`] ahead, in any order, without carrier
+//!   sense, acknowledgement or retry.
+//! - The errors of a frame's start and of its receive timestamp are together within `jitter_us`.
+//! - It returns a frame within 5 ms of that frame's end, and drops one with a wrong checksum.
+//! - A frame lasts at most (`overhead_bytes` + payload bytes) x 8 / `bit_rate` seconds.
+//! - It switches between transmission and reception within `turnaround_us`.
 
 mod driver;
 mod parameters;

@@ -1,4 +1,4 @@
-//! The channel in real time over UDP. `docs/simulation.md` specifies the protocol.
+//! The channel in real time over UDP. The module `wire` specifies the protocol.
 
 mod client;
 mod clock_estimate;

@@ -1,4 +1,8 @@
 //! The datagrams between a radio and the medium: a version byte, then one postcard-encoded message.
+//!
+//! The medium answers another version with its own version byte alone, and counts and ignores a malformed datagram. It does
+//! not acknowledge `Transmit`, and sends `Frame` when the frame ends. `Detached` means that the session has lost power, or
+//! that another session has replaced it.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
