@@ -84,13 +84,14 @@ impl Ledger {
     }
 
     fn describe_request_line(&self, request: &RequestRecord, line: &RequestLine) -> StockRequestLineView {
-        let fills = request.fills.iter().filter(|fill| fill.item == line.item && fill.quantity > 0);
+        let fills = request.fills.iter().zip(request.list_contributions());
+        let fills = fills.filter(|&(fill, quantity)| fill.item == line.item && quantity > 0);
         StockRequestLineView {
             item: self.get_item_code(line.item),
             item_name: self.get_item_name(line.item),
             quantity: line.quantity,
             remaining_quantity: line.quantity.saturating_sub(line.sent_quantity),
-            fills: fills.map(|it| FillView { sender: it.sender, waybill: it.waybill, quantity: it.quantity }).collect(),
+            fills: fills.map(|(it, quantity)| FillView { sender: it.sender, waybill: it.waybill, quantity }).collect(),
         }
     }
 }

@@ -42,7 +42,7 @@ pub(crate) struct RequestRecord {
 pub(crate) struct RequestLine {
     pub item: ItemIndex,
     pub quantity: u64,
-    /// The sum of the item's [`Fill::quantity`], including that of evicted fills.
+    /// The sum of the item's [`Fill::quantity`], including that of evicted fills. Beyond `quantity` it is a surplus.
     pub sent_quantity: u64,
 }
 
@@ -81,6 +81,67 @@ impl RequestRecord {
     pub fn is_open(&self) -> bool {
         self.lines.iter().any(|line| line.sent_quantity < line.quantity)
     }
+
+    /// Returns the part of each fill that is no surplus.
+    pub fn list_contributions(&self) -> Vec<u64> {
+        let mut surpluses =
+            Vec::from_iter(self.lines.iter().map(|line| line.sent_quantity.saturating_sub(line.quantity)));
+        let mut contributions = Vec::from_iter(self.fills.iter().map(|fill| fill.quantity));
+        for (fill, contribution) in self.fills.iter().zip(&mut contributions).rev() {
+            let Some(index) = self.lines.iter().position(|line| line.item == fill.item) else { continue };
+            let quantity = surpluses[index].min(fill.quantity);
+            surpluses[index] -= quantity;
+            *contribution -= quantity;
+        }
+        contributions
+    }
+
+    /// Returns the line of `item`, if `sender` may fill it.
+    fn find_line(&mut self, sender: NodeIndex, item: ItemIndex) -> Option<&mut RequestLine> {
+        let is_asked = self.counterparty.is_none_or(|depot| depot == sender);
+        self.lines.iter_mut().find(|line| is_asked && line.item == item)
+    }
+
+    /// Adds `fill`, for which [`Self::find_line`] has a line.
+    fn add_fill(&mut self, fill: Fill) {
+        self.find_line(fill.sender, fill.item).expect("the request has the item").sent_quantity += fill.quantity;
+        self.fills.push(fill);
+        if self.fills.len() <= MAX_FILL_COUNT {
+            return;
+        }
+        let contributions = self.list_contributions();
+        let get_shares = |&index: &usize| {
+            let line = self.lines.iter().find(|line| line.item == self.fills[index].item);
+            [contributions[index], self.fills[index].quantity]
+                .map(|quantity| (u128::from(quantity) << u64::BITS) / u128::from(line.map_or(1, |line| line.quantity)))
+        };
+        let index = (0..self.fills.len()).min_by_key(get_shares).expect("fills is not empty");
+        let Fill { sender, item, quantity, .. } = self.fills.remove(index);
+        self.find_line(sender, item).expect("the request has the item").sent_quantity -=
+            quantity - contributions[index];
+    }
+
+    /// Gives this request's surpluses to the open lines of `earlier`. Returns whether there were any.
+    fn move_surpluses(&mut self, earlier: &mut Self) -> bool {
+        let mut is_changed = false;
+        for (index, contribution) in self.list_contributions().into_iter().enumerate().rev() {
+            let fill = &mut self.fills[index];
+            let Some(line) = earlier.find_line(fill.sender, fill.item) else { continue };
+            let quantity = line.quantity.saturating_sub(line.sent_quantity).min(fill.quantity - contribution);
+            if quantity == 0 {
+                continue;
+            }
+            fill.quantity -= quantity;
+            let (offset, assigned_quantity) = (fill.offset + fill.quantity, fill.assigned_quantity - fill.quantity);
+            fill.assigned_quantity = fill.quantity;
+            let part = Fill { offset, assigned_quantity, quantity, ..*fill };
+            self.find_line(part.sender, part.item).expect("the request has the item").sent_quantity -= quantity;
+            earlier.add_fill(part);
+            is_changed = true;
+        }
+        self.fills.retain(|fill| fill.assigned_quantity > 0);
+        is_changed
+    }
 }
 
 impl Executor<'_> {
@@ -118,47 +179,33 @@ impl Executor<'_> {
         is_request
     }
 
-    /// Assigns the executing entry's new `shipment` to its receiver's requests to this depot or to any, oldest first.
+    /// Assigns the executing entry's new `shipment` to its receiver's requests to this depot or to any, oldest first. The
+    /// last one keeps the rest as a surplus, which replaces goods that are lost or taken back later.
     pub(super) fn fill_requests(&mut self, shipment: &Shipment) {
         let (sender, waybill) = (self.depot, self.depot_record.next_sequence);
-        let mut offsets = vec![0; shipment.lines.len()];
-        for (id, mut request) in self.list_requests(shipment.receiver) {
-            if !request.is_open() || request.counterparty.is_some_and(|depot| depot != sender) {
-                continue;
-            }
-            for (sent_line, offset) in shipment.lines.iter().zip(&mut offsets) {
-                let Some(line) = request.lines.iter_mut().find(|line| line.item == sent_line.item) else { continue };
-                let quantity = line.quantity.saturating_sub(line.sent_quantity).min(sent_line.sent_quantity - *offset);
+        let (mut requests, mut changed_indexes) = (self.list_requests(shipment.receiver), BTreeSet::new());
+        for sent_line in &shipment.lines {
+            let (item, mut offset) = (sent_line.item, 0);
+            let last_index = requests.iter_mut().rposition(|(_, request)| request.find_line(sender, item).is_some());
+            for (index, (_, request)) in requests.iter_mut().enumerate() {
+                let Some(line) = request.find_line(sender, item) else { continue };
+                let max_quantity =
+                    if Some(index) == last_index { u64::MAX } else { line.quantity.saturating_sub(line.sent_quantity) };
+                let quantity = max_quantity.min(sent_line.sent_quantity - offset);
                 if quantity > 0 {
-                    let item = line.item;
-                    request.fills.push(Fill {
-                        sender,
-                        waybill,
-                        item,
-                        offset: *offset,
-                        assigned_quantity: quantity,
-                        quantity,
-                    });
-                    line.sent_quantity += quantity;
-                    *offset += quantity;
+                    request.add_fill(Fill { sender, waybill, item, offset, assigned_quantity: quantity, quantity });
+                    changed_indexes.insert(index);
+                    offset += quantity;
                 }
             }
-            while request.fills.len() > MAX_FILL_COUNT {
-                let get_share = |fill: &Fill| {
-                    let line = request.lines.iter().find(|line| line.item == fill.item);
-                    (u128::from(fill.quantity) << u64::BITS) / u128::from(line.map_or(1, |line| line.quantity))
-                };
-                let smallest_index = (0..request.fills.len()).min_by_key(|&index| get_share(&request.fills[index]));
-                request.fills.remove(smallest_index.expect("fills is not empty"));
-            }
-            self.transaction.put(id, &request);
         }
+        changed_indexes.into_iter().for_each(|index| _ = self.transaction.put(requests[index].0, &requests[index].1));
     }
 
     /// Makes the requests that `shipment` has filled follow its losses and returns, and their reversals.
     pub(super) fn update_fills(&mut self, sender: NodeIndex, waybill: u64, shipment: &Shipment) {
-        for (id, mut request) in self.list_requests(shipment.receiver) {
-            let mut is_changed = false;
+        let (mut requests, mut changed_indexes) = (self.list_requests(shipment.receiver), BTreeSet::new());
+        for (index, (_, request)) in requests.iter_mut().enumerate() {
             for fill in request.fills.iter_mut().filter(|fill| (fill.sender, fill.waybill) == (sender, waybill)) {
                 let sent_line = shipment.lines.iter().find(|line| line.item == fill.item);
                 let line = request.lines.iter_mut().find(|line| line.item == fill.item);
@@ -166,12 +213,20 @@ impl Executor<'_> {
                 let missing_quantity = sent_line.lost_quantity + sent_line.returned_quantity + fill.offset;
                 let quantity = sent_line.sent_quantity.saturating_sub(missing_quantity).min(fill.assigned_quantity);
                 line.sent_quantity = line.sent_quantity - fill.quantity + quantity;
-                is_changed |= std::mem::replace(&mut fill.quantity, quantity) != quantity;
-            }
-            if is_changed {
-                self.transaction.put(id, &request);
+                if std::mem::replace(&mut fill.quantity, quantity) != quantity {
+                    changed_indexes.insert(index);
+                }
             }
         }
+        for index in changed_indexes.clone() {
+            let (earlier_requests, later_requests) = requests.split_at_mut(index + 1);
+            for (later_index, (_, later_request)) in (index + 1..).zip(later_requests) {
+                if later_request.move_surpluses(&mut earlier_requests[index].1) {
+                    changed_indexes.insert(later_index);
+                }
+            }
+        }
+        changed_indexes.into_iter().for_each(|index| _ = self.transaction.put(requests[index].0, &requests[index].1));
     }
 
     fn list_requests(&self, depot: NodeIndex) -> Vec<((NodeIndex, u64), RequestRecord)> {

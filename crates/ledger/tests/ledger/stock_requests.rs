@@ -58,6 +58,38 @@ fn goods_that_are_lost_or_go_back_reopen_a_request() {
 }
 
 #[test]
+fn replacement_that_left_before_a_reversal_keeps_the_request_filled() {
+    for has_later_request in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.assert_applied(0, create_request(100, None));
+        let first_waybill = fixture.assert_applied(1, create_transfer(100, 0));
+        if has_later_request {
+            fixture.assert_applied(0, create_request(20, None));
+            fixture.assert_applied(2, create_transfer(20, 0));
+        }
+        let second_waybill = fixture.assert_applied(1, create_transfer(90, 0));
+        let list_fills =
+            |fixture: &Fixture| json!(fixture.ledger.iter_stock_requests(None).next().unwrap().lines[0].fills);
+        assert_eq!(list_fills(&fixture), json!([{"sender": 1, "waybill": first_waybill, "quantity": 100}]));
+        fixture.assert_applied(1, create_reverse(first_waybill));
+        assert_eq!(list_fills(&fixture), json!([{"sender": 1, "waybill": second_waybill, "quantity": 90}]));
+        assert_eq!(list_remainders(&fixture).into_iter().sum::<u64>(), 10);
+        fixture.assert_applied(1, create_reverse(second_waybill));
+        assert_eq!(list_remainders(&fixture).into_iter().sum::<u64>(), 100);
+    }
+}
+
+#[test]
+fn surplus_waybills_do_not_hide_the_one_that_filled_a_request() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_request(10, None));
+    let waybill = fixture.assert_applied(1, create_transfer(10, 0));
+    (0..30).for_each(|_| _ = fixture.assert_applied(2, create_transfer(50, 0)));
+    let view = fixture.ledger.iter_stock_requests(None).next().unwrap();
+    assert_eq!(json!(view.lines[0].fills), json!([{"sender": 1, "waybill": waybill, "quantity": 10}]));
+}
+
+#[test]
 fn returned_goods_fill_no_request_of_their_sender() {
     let mut fixture = Fixture::new();
     let waybill = fixture.assert_applied(1, create_transfer(60, 0));
