@@ -91,7 +91,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Returns whether the depot serves no home household until [`Self::confirm_resend`].
+    /// Returns whether the depot serves no household until [`Self::confirm_resend`].
     pub fn is_resend_awaited(&self, view: &View) -> bool {
         self.offline.awaits_resend && view.ledger.may_serve_offline(view.depot)
     }

@@ -75,7 +75,7 @@ pub enum Refusal {
     /// It may record an event a second time. The submission is the latest one that the question names.
     #[error("{0}")]
     Repetition(Question, Option<Box<Submission>>),
-    /// The offline counter, or the counter for home households, is closed.
+    /// The offline counter, or the counter for all households, is closed.
     #[error(transparent)]
     Closed(#[from] ClosedReason),
     /// The offline counter does not take it.

@@ -19,6 +19,8 @@ pub struct OfflinePreview {
     /// The queued issues that wait for a commit and are not withdrawn.
     waiting_scans: Vec<WaitingScan>,
     withdrawn_tickets: Vec<u64>,
+    /// The cards that queued splits and merges take persons from.
+    source_cards: Vec<crate::CardNumber>,
 }
 
 struct WaitingScan {
@@ -64,6 +66,7 @@ impl OfflinePreview {
             next_number: 0,
             waiting_scans: Vec::new(),
             withdrawn_tickets: Vec::new(),
+            source_cards: Vec::new(),
         }
     }
 
@@ -105,6 +108,7 @@ impl OfflinePreview {
                     self.waiting_scans.extract_if(.., |scan| (scan.sequence, scan.card) == (sequence, withdrawal.card));
                 self.withdrawn_tickets.extend(scans.map(|scan| scan.ticket));
             }
+            (Entry::Household(change), _) => self.source_cards.extend(change.get_source()),
             _ => {}
         }
         self.queue.push_entry(entry, acceptance);
@@ -197,11 +201,14 @@ impl OfflinePreview {
         };
         let ((home_depot, changes), (next_home_depot, next_changes)) =
             (describe_household(ledger), describe_household(self.queue.execute_entries()));
+        // A change that this state would reject may apply to the later one that it meets.
+        let is_source =
+            self.source_cards.iter().any(|&it| ledger.find_household_number(ledger.get_card(it), None) == number);
         // The rules name the cause for a replaced card.
         let is_replaced = self.queue.execute_entries().get_replacement(card).is_some();
         match () {
             _ if is_replaced => Ok(()),
-            _ if changes != next_changes || home_depot.is_none() && next_home_depot.is_some() => {
+            _ if is_source || changes != next_changes || home_depot.is_none() && next_home_depot.is_some() => {
                 Err(OfflineRefusal::PendingChange(card))
             }
             _ if [home_depot, next_home_depot] != [Some(depot); 2] => Err(Rejection::NotHomeHousehold(card).into()),

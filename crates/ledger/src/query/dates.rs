@@ -73,7 +73,7 @@ impl Ledger {
     fn get_issue(&self, depot: NodeIndex, sequence: u64) -> Option<Handover> {
         self.state
             .get((depot, sequence))
-            .filter(|record| !matches!(record, UndoRecord::LateIssue(_) | UndoRecord::OfflineIssue { .. }))?
+            .filter(|record| !matches!(record, UndoRecord::LateIssue(_) | UndoRecord::OfflineIssue(_)))?
             .into_handover()
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use crate::{Card, CollectionPolicy, Date, EncodedEntry, Entry, Ledger, MAX_OFFLINE_DAYS};
+use crate::{CollectionPolicy, Date, EncodedEntry, Entry, Ledger, MAX_OFFLINE_DAYS};
 
 /// What officers have decided about serving households without a commit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -31,21 +31,12 @@ impl Ledger {
         self.create_executor().may_serve_offline(depot)
     }
 
-    /// Returns whether `depot` may have served persons of the household of `card` offline.
-    pub fn is_served_offline_by(&self, card: Card, depot: NodeIndex) -> bool {
-        let executor = self.create_executor();
-        executor.find_card_id(card).is_some_and(|id| {
-            let (id, household) = executor.find_former_holder(id).map_or((id, None), |(id, it)| (id, Some(it)));
-            executor.is_served_offline_by(id, household.as_ref(), depot)
-        })
-    }
-
     /// Returns whether `entry` is an offline entry of which `depot` has committed a copy that was applied.
     pub fn is_offline_entry_booked(&self, depot: NodeIndex, entry: &EncodedEntry) -> bool {
         entry.get_offline_tag().is_some_and(|tag| self.is_offline_tag_booked(depot, tag))
     }
 
-    /// Returns whether an entry of `depot` with `tag` was applied.
+    /// Returns whether an entry of `depot` with `tag` was applied, or was a withdrawal that found no scan.
     pub fn is_offline_tag_booked(&self, depot: NodeIndex, tag: crate::OfflineTag) -> bool {
         self.create_executor().is_tag_booked(depot, tag)
     }

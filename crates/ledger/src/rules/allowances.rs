@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{Executor, compaction::MAX_USAGE_COUNT};
+use super::{Executor, compaction::MAX_USAGE_COUNT, registration::clamp_quantity};
 use crate::{
     Collection, Date, ItemIndex,
     state::{Charge, Household, IssuedLine, Usage, sum_quantities},
@@ -17,6 +17,8 @@ pub(super) const CORRECTION_DAYS: u16 = 14;
 pub(crate) struct Allowance {
     pub limit: u64,
     pub used: u64,
+    /// The part of `used` that the household has collected in the previous period, under a wrong date.
+    pub advance: u64,
     pub period: Range<Date>,
     pub last_collection: Option<Collection>,
 }
@@ -35,11 +37,18 @@ impl Executor<'_> {
 
     /// Returns the allowance in the period of `date`, against which all later collections count too.
     pub fn get_allowance_on(&self, household: &Household, item: ItemIndex, date: Date) -> Option<Allowance> {
-        Some(self.carry_over(household, item, self.get_own_allowance(household, item, date)?))
+        Some(self.carry_over(household, item, self.get_own_allowance(household, item, date, Date::MAX)?))
     }
 
-    /// As [`Executor::get_allowance_on`], but as if no persons had left or joined `household`.
-    pub(super) fn get_own_allowance(&self, household: &Household, item: ItemIndex, date: Date) -> Option<Allowance> {
+    /// As [`Executor::get_allowance_on`], but as if no persons had left or joined `household`. It ignores the
+    /// collections from `end_date` on.
+    pub(super) fn get_own_allowance(
+        &self,
+        household: &Household,
+        item: ItemIndex,
+        date: Date,
+        end_date: Date,
+    ) -> Option<Allowance> {
         let limit = self.catalog.get_item(item)?.get_limit(household.get_size().into())?;
         let period = self.get_period(item, date)?;
         if self.has_legacy_rules() {
@@ -50,7 +59,7 @@ impl Executor<'_> {
         let mut last_collection: Option<Collection> = None;
         for usage in household.usages.iter().filter(|usage| usage.item == item && usage.quantity > 0) {
             let date = self.settings.correct_date(usage);
-            if date >= self.allowance_end_date {
+            if date >= end_date {
                 continue;
             } else if date >= period.start {
                 used = used.saturating_add(usage.quantity);
@@ -69,10 +78,12 @@ impl Executor<'_> {
             true => self.get_previous_limit(household, item, previous_start..period.start).unwrap_or(u64::MAX),
             false => limit,
         };
-        used = used.saturating_add(redated.min(previously_used.saturating_sub(previous_limit)));
+        let advance = redated.min(previously_used.saturating_sub(previous_limit));
+        used = used.saturating_add(advance);
         let last_collection = last_collection.filter(|_| used > 0);
-        used = used.saturating_add(self.sum_due_overdraws(household, item, &period));
-        Some(Allowance { limit, used, period, last_collection })
+        let overdraws = self.list_overdraws(household, item).into_iter().map(|overdraw| overdraw.get_charge(&period));
+        let used = clamp_quantity(overdraws.sum::<i128>() + i128::from(used));
+        Some(Allowance { limit, used, advance, period, last_collection })
     }
 
     /// Returns the household's limit in `previous_period`. Its size then is unknown, but the limit was at least what it
@@ -122,27 +133,28 @@ impl Executor<'_> {
         });
     }
 
-    /// Records that the depot handed `quantity` of `item` to `household`, now or on `late_date`.
+    /// Records that the depot handed `quantity` of `item` to `household`, now or on `late_date`. See
+    /// [`Usage::base_height`].
     pub(super) fn add_usage(
         &self,
         household: &mut Household,
         item: ItemIndex,
         quantity: u64,
         late_date: Option<Date>,
+        base_height: Option<u32>,
     ) -> Charge {
         let date = late_date.unwrap_or(self.globals.date);
         let (collection, epoch) = (Collection { depot: self.depot, date }, self.settings.get_epoch());
         let delay_days = self.globals.date.count_days_since(date);
         let is_same_collection =
             |usage: &Usage| (usage.item, usage.collection, usage.epoch) == (item, collection, epoch);
-        // An ordinal tells whether a collection precedes persons' departure on the same day, as a late issue does.
+        let new_usage = Usage { item, quantity, collection, delay_days, epoch, ordinal: None, base_height };
+        // An ordinal tells whether a collection precedes a move on the same day, as a late issue does.
         let first_ordinal = self.get_first_ordinal(household).filter(|_| delay_days == 0);
         if first_ordinal.is_some() && late_date.is_some() {
             match household.usages.iter_mut().find(|usage| is_same_collection(usage) && usage.ordinal == Some(0)) {
                 Some(usage) => usage.quantity = usage.quantity.saturating_add(quantity),
-                None => {
-                    household.usages.push(Usage { item, quantity, collection, delay_days, epoch, ordinal: Some(0) })
-                }
+                None => household.usages.push(Usage { ordinal: Some(0), ..new_usage }),
             }
             return Charge::Usage { epoch, ordinal: 0 };
         }
@@ -152,7 +164,7 @@ impl Executor<'_> {
             && household.usages.len() >= MAX_USAGE_COUNT
             && let Some(index) = household.usages.iter().rposition(|usage| {
                 is_same_collection(usage)
-                    && usage.delay_days == delay_days
+                    && (usage.delay_days, usage.base_height) == (delay_days, base_height)
                     && usage.ordinal.unwrap_or(0) >= first_ordinal
             })
         {
@@ -161,7 +173,7 @@ impl Executor<'_> {
         if let Some(usage) = household.usages.iter_mut().rfind(|usage| usage.item == item)
             && is_same_collection(usage)
             && usage.quantity > 0
-            && usage.delay_days == delay_days
+            && (usage.delay_days, usage.base_height) == (delay_days, base_height)
             && usage.get_span_days() == 0
             && !usage.is_mixed_sum()
             && let Some(ordinal) = usage.ordinal
@@ -170,7 +182,6 @@ impl Executor<'_> {
             usage.quantity = usage.quantity.saturating_add(quantity);
             return Charge::Usage { epoch, ordinal };
         }
-        let new_usage = Usage { item, quantity, collection, delay_days, epoch, ordinal: None };
         let usages = household.usages.iter().filter(|usage| usage.covers_collection(&new_usage));
         let ordinals = usages.filter_map(Usage::get_last_ordinal);
         let ordinal = u32::from(if self.has_version_3_rules() {
@@ -258,7 +269,9 @@ impl Executor<'_> {
         clear_usages(household, &|_, date| date >= period_start);
         // What still counts is an advance, which stems from collections under a wrong date.
         if !self.has_version_3_rules()
-            || self.get_own_allowance(household, item, self.globals.date).is_some_and(|allowance| allowance.used > 0)
+            || self
+                .get_own_allowance(household, item, self.globals.date, Date::MAX)
+                .is_some_and(|allowance| allowance.used > 0)
         {
             clear_usages(household, &|usage, date| date != usage.collection.date);
         }

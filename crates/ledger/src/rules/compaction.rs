@@ -1,7 +1,10 @@
 //! Merges a household's oldest collections into sums.
 
 use super::Executor;
-use crate::state::{Household, MemberChange, Usage};
+use crate::{
+    CardNumber,
+    state::{Household, MemberChange, Usage},
+};
 
 /// Beyond this number, a household's oldest usages are merged within their period.
 pub(super) const MAX_USAGE_COUNT: usize = 40;
@@ -20,9 +23,12 @@ impl Executor<'_> {
         if household.usages.len() <= MAX_USAGE_COUNT {
             return;
         }
-        let (departures, usages) = (&self.list_departures(household), &mut household.usages);
+        let (moves, usages) = (
+            &Vec::from_iter(self.list_moves(household).into_iter().filter_map(|it| Some((household.first_card?, it)))),
+            &mut household.usages,
+        );
         if !self.has_version_3_rules() {
-            return self.merge_usages(usages, departures, MAX_USAGE_COUNT, |_| true, sum_without_range);
+            return self.merge_usages(usages, moves, MAX_USAGE_COUNT, |_| true, sum_without_range);
         }
         // Items without a limit go first. A usage that officers cleared stays, so that its reversal refunds nothing.
         // So does one of today, whose ordinal would be used again.
@@ -39,8 +45,8 @@ impl Executor<'_> {
                 })
             })
         };
-        self.merge_usages(usages, departures, MAX_USAGE_COUNT, is_unlimited, sum_within_depot);
-        self.merge_usages(usages, departures, MAX_USAGE_COUNT, is_standing, sum_within_depot);
+        self.merge_usages(usages, moves, MAX_USAGE_COUNT, is_unlimited, sum_within_depot);
+        self.merge_usages(usages, moves, MAX_USAGE_COUNT, is_standing, sum_within_depot);
         // Only its usage has the booking date of a late issue, and officers' monthly cap bounds their number. A reversal
         // would take a depot's sum for a usage within its dates.
         let depot_sums =
@@ -57,22 +63,16 @@ impl Executor<'_> {
             earlier.ordinal.and(later.ordinal).map(|_| earlier.sum_across_depots(later, first_date))
         };
         let max_count = MAX_DEPOT_USAGE_COUNT + usages.iter().filter(|usage| !is_direct(usage)).count();
-        self.merge_usages(
-            usages,
-            departures,
-            max_count,
-            |usage| is_direct(usage) && is_unlimited(usage),
-            sum_across_depots,
-        );
-        self.merge_usages(usages, departures, max_count, is_direct, sum_across_depots);
+        self.merge_usages(usages, moves, max_count, |usage| is_direct(usage) && is_unlimited(usage), sum_across_depots);
+        self.merge_usages(usages, moves, max_count, is_direct, sum_across_depots);
     }
 
     /// Merges the oldest eligible usages into later ones of their period, until at most `max_count` remain. No sum spans
-    /// one of `departures`.
+    /// one of `moves`, each of which comes with the first card of the usages' household.
     fn merge_usages(
         &self,
         usages: &mut Vec<Usage>,
-        departures: &[MemberChange],
+        moves: &[(CardNumber, MemberChange)],
         max_count: usize,
         is_eligible: impl Fn(&Usage) -> bool,
         compute_sum: impl Fn(&Usage, &Usage) -> Option<Usage>,
@@ -87,13 +87,13 @@ impl Executor<'_> {
                 // A correction that has moved both into one period may be undone.
                 let get_recorded_period =
                     |usage: &Usage| (usage.epoch, self.get_period(usage.item, usage.collection.date));
-                let is_on_one_side = |change: &MemberChange| {
+                let is_on_one_side = |&(card, ref change): &(CardNumber, MemberChange)| {
                     [&earlier, &*later]
                         .iter()
-                        .all(|it| self.precedes_change(it, change) == self.precedes_change(&sum, change))
+                        .all(|it| self.precedes_change(card, it, change) == self.precedes_change(card, &sum, change))
                 };
                 (self.is_same_period(later, &earlier)
-                    && departures.iter().all(is_on_one_side)
+                    && moves.iter().all(is_on_one_side)
                     && (!self.has_version_3_rules() || get_recorded_period(later) == get_recorded_period(&earlier)))
                 .then_some((later, sum))
             });

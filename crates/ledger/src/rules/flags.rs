@@ -43,7 +43,7 @@ impl Executor<'_> {
                     UndoRecord::Issue(handover)
                     | UndoRecord::LateIssue(handover)
                     | UndoRecord::Basket(handover)
-                    | UndoRecord::OfflineIssue { handover, .. },
+                    | UndoRecord::OfflineIssue(handover),
                 ) => (Some(sequence), handover.card.map(|card| self.find_current_card(card))),
                 _ => (Some(sequence), None),
             },

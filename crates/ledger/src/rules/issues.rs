@@ -169,8 +169,9 @@ impl Executor<'_> {
             if late_date.is_none() || self.has_version_3_rules() && date == self.globals.date {
                 self.count_served_household(&household, lines)?;
             }
-            charges
-                .extend(lines.iter().map(|line| self.add_usage(&mut household, line.item, line.quantity, late_date)));
+            charges.extend(
+                lines.iter().map(|line| self.add_usage(&mut household, line.item, line.quantity, late_date, None)),
+            );
         }
         // Items without a limit are recorded in case officers add one, but never cause a rejection for lack of quota.
         if !lines.iter().any(|line| self.has_limit(line.item))

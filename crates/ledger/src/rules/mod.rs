@@ -129,8 +129,6 @@ pub(crate) struct Executor<'a> {
     replayed_proposals: Option<Vec<Proposal>>,
     /// The changes of members that officers have undone, for a [`RegisterHistory`].
     undone_changes: Vec<ChangeId>,
-    /// Allowances ignore the collections and changes from this date on. Only an offline issue sets it, to judge a past period.
-    allowance_end_date: Date,
 }
 
 /// Returns the state at height 0.
@@ -220,7 +218,6 @@ impl<'a> Executor<'a> {
             evicted_depots: NodeSet::new(),
             replayed_proposals: None,
             undone_changes: Vec::new(),
-            allowance_end_date: Date::MAX,
         }
     }
 
@@ -301,6 +298,9 @@ impl<'a> Executor<'a> {
         let date = self.globals.date;
         let result = self.run_atomically(|executor| executor.dispatch_entry(entry));
         self.consume_rejected_nonce();
+        if result == Err(Rejection::NothingToWithdraw) {
+            self.consume_withdrawal_tag(entry);
+        }
         if self.has_version_3_rules() && self.globals.date > date {
             self.apply_dated_operations();
         }

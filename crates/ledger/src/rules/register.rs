@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use super::{Executor, authorization::MAX_SCHEDULED_OPERATIONS};
 use crate::{
-    AdminError, Card, CardNumber, ItemIndex, Operation, Proposal, REGISTER_INDEX_BASE, Registration, Rejection, Update,
+    AdminError, Card, CardNumber, Date, ItemIndex, Operation, Proposal, REGISTER_INDEX_BASE, Registration, Rejection,
+    Update,
     card::get_register_index,
     entry::SHORT_CARD_BITS,
     state::{
@@ -227,8 +228,9 @@ impl Executor<'_> {
         if self.has_legacy_rules() {
             household.usages.retain(|usage| usage.item != item);
         } else {
-            let own_allowance = self.get_own_allowance(&household, item, self.globals.date);
-            let Some(allowance) = own_allowance.filter(|allowance| allowance.used > 0) else {
+            let own_allowance = self.get_own_allowance(&household, item, self.globals.date, Date::MAX);
+            let is_overdrawn = self.list_overdraws(&household, item).iter().any(|it| it.due_date > self.globals.date);
+            let Some(allowance) = own_allowance.filter(|allowance| allowance.used > 0 || is_overdrawn) else {
                 let code = &self.catalog.items[usize::from(item)].code;
                 let is_carried = self.get_allowance(&household, item).is_some_and(|allowance| allowance.used > 0);
                 return Err(AdminError::Invalid(match is_carried {

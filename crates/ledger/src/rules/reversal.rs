@@ -72,15 +72,10 @@ impl Executor<'_> {
     fn undo_entry(&mut self, sequence: u64, record: UndoRecord) -> Result<(), Rejection> {
         match record {
             UndoRecord::Reversed { reversed_by } => Err(Rejection::AlreadyReversed { sequence, reversed_by }),
-            UndoRecord::Issue(handover) | UndoRecord::Basket(handover) => {
+            UndoRecord::Issue(handover) | UndoRecord::Basket(handover) | UndoRecord::OfflineIssue(handover) => {
                 self.undo_handover(sequence, &handover, MovementKind::Issue)
             }
             UndoRecord::LateIssue(handover) => self.undo_handover(sequence, &handover, MovementKind::LateIssue),
-            UndoRecord::OfflineIssue { handover, shares } => {
-                shares.iter().rev().for_each(|share| self.refund_handover(sequence, share));
-                let card = handover.card.filter(|_| shares.is_empty());
-                self.undo_handover(sequence, &Handover { card, ..handover }, MovementKind::Issue)
-            }
             UndoRecord::WriteOff { item, parcels } => {
                 self.restore_stock(sequence, item, &parcels, MovementKind::WriteOff)
             }
@@ -122,9 +117,9 @@ impl Executor<'_> {
                 // A correction of the date must not charge a reversed collection again.
                 self.update_cleared_usages(first_card..=first_card, |it, cleared| it.refund_line(cleared, line, *date));
                 if !self.is_refunded(&household, sequence, line, *date) {
-                    let old_quantity = household.sum_usages();
+                    let old_household = household.clone();
                     self.refund_line(&mut household, line, *date);
-                    self.refund_overdraws(&household, line.item, *date, old_quantity - household.sum_usages());
+                    self.refund_overdraws([&old_household, &household], line.item, *date);
                 }
             }
             if self.has_version_3_rules() && was_served && !self.is_served_today(&household) {

@@ -52,12 +52,12 @@ impl Executor<'_> {
                 for index in 0..household.usages.len() {
                     let usage = household.usages[index];
                     if self.is_usage_in_scope(scope, &usage) {
+                        let old_household = household.clone();
                         household.usages[index].quantity = 0;
                         self.refund_overdraws(
-                            &household,
+                            [&old_household, &household],
                             usage.item,
                             self.settings.correct_date(&usage),
-                            usage.quantity,
                         );
                     }
                 }

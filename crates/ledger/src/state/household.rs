@@ -82,6 +82,9 @@ pub(crate) struct Usage {
     /// [`Usage::get_span_days`] in the upper half, and its last ordinal or [`MIXED_SUM_ORDINAL`] in the lower.
     #[serde(skip)]
     pub ordinal: Option<u32>,
+    /// Of an offline issue to a household with moves: it precedes exactly those above this height, whatever their dates.
+    #[serde(skip)]
+    pub base_height: Option<u32>,
 }
 
 impl Usage {
@@ -146,10 +149,6 @@ impl Household {
         Self { status: HouseholdStatus::Unregistered { sponsor }, usages: Vec::new(), first_card: None }
     }
 
-    pub fn sum_usages(&self) -> u64 {
-        self.usages.iter().fold(0, |sum, usage| sum.saturating_add(usage.quantity))
-    }
-
     pub fn is_registered(&self) -> bool {
         matches!(self.status, HouseholdStatus::Registered { .. })
     }
@@ -170,13 +169,15 @@ impl Household {
 }
 
 /// Codes each usage relative to the previous one, in 2 to 4 bytes, because usages are most of a node's memory.
+/// The rare `base_height` is in the upper bits of the delay, which rule versions before 4 leave empty.
 fn serialize_packed<S: Serializer>(household: &Household, serializer: S) -> Result<S::Ok, S::Error> {
     let (mut writer, mut previous) = (FieldWriter::new(), Usage::default());
     writer.write_golomb(COUNT_ORDER, household.usages.len() as u64);
     for usage in &household.usages {
-        let Usage { item, quantity, collection: Collection { depot, date }, delay_days, epoch, ordinal } = *usage;
+        let Usage { item, quantity, collection: Collection { depot, date }, delay_days, epoch, ordinal, base_height } =
+            *usage;
         let is_common = (1..=MAX_QUANTITY).contains(&quantity)
-            && (delay_days, epoch, ordinal) == (0, previous.epoch, Some(0))
+            && (delay_days, epoch, ordinal, base_height) == (0, previous.epoch, Some(0), None)
             && (previous.collection.date..previous.collection.date.add_days(256)).contains(&date);
         writer.write_golomb(ITEM_ORDER, item.into());
         writer.write_option(Some(depot).filter(|&depot| depot != previous.collection.depot), |writer, depot| {
@@ -189,7 +190,8 @@ fn serialize_packed<S: Serializer>(household: &Household, serializer: S) -> Resu
         } else {
             writer.write_date(date);
             writer.write_golomb(QUANTITY_ORDER, quantity);
-            writer.write_golomb(DAY_ORDER, delay_days.into());
+            let height_code = base_height.map_or(0, |height| u64::from(height) + 1);
+            writer.write_golomb(DAY_ORDER, height_code << u16::BITS | u64::from(delay_days));
             writer.write_golomb(0, epoch.into());
             writer.write_option(ordinal, |writer, ordinal| writer.write_golomb(0, ordinal.into()));
         }
@@ -214,10 +216,14 @@ fn read_usages(reader: &mut FieldReader) -> Result<Vec<Usage>, DecodeError> {
         if reader.read_flag()? {
             usage.collection.date = usage.collection.date.add_days(reader.read_golomb(DAY_ORDER, "date")?);
             (usage.quantity, usage.delay_days, usage.ordinal) = (reader.read_quantity()?, 0, Some(0));
+            usage.base_height = None;
         } else {
             usage.collection.date = reader.read_date()?;
             usage.quantity = reader.read_golomb(QUANTITY_ORDER, "quantity")?;
-            usage.delay_days = reader.read_golomb(DAY_ORDER, "delay")?;
+            let code: u64 = reader.read_golomb(DAY_ORDER, "delay")?;
+            let base_height = (code >> u16::BITS).checked_sub(1).map(u32::try_from).transpose();
+            usage.base_height = base_height.map_err(|_| DecodeError::OutOfRange("base height"))?;
+            usage.delay_days = code as u16;
             usage.epoch = reader.read_golomb(0, "epoch")?;
             usage.ordinal = reader.read_option(|reader| reader.read_golomb(0, "ordinal"))?;
         }

@@ -1,5 +1,7 @@
 //! The records of the offline counter. A household is named by its first card.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::ChangeId;
@@ -89,7 +91,7 @@ pub(crate) struct BookedTags(pub u64);
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Overdraws(pub Vec<Overdraw>);
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Overdraw {
     pub item: ItemIndex,
     pub quantity: u64,
@@ -97,8 +99,14 @@ pub(crate) struct Overdraw {
     pub period_start: Date,
     /// The first date of the period against which it counts.
     pub due_date: Date,
+    /// It precedes the household's moves from this number on, and so follows their persons.
+    pub first_change_id: ChangeId,
 }
 
-/// What offline issues have charged to the persons of the change with this number, by item and period's first date.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct MovedCharges(pub std::collections::BTreeMap<(ItemIndex, Date), u64>);
+impl Overdraw {
+    /// Returns what the overdraw adds to the used allowance of `period`: it leaves one period and enters another.
+    pub fn get_charge(&self, period: &Range<Date>) -> i128 {
+        i128::from(self.quantity)
+            * (i128::from(period.contains(&self.due_date)) - i128::from(period.contains(&self.period_start)))
+    }
+}

@@ -9,7 +9,7 @@ use super::{
     BookedTags, BundleRecord, CancelledArrivals, CardRecord, ChangeId, ChangeLink, ClearedUsages, Coordinators,
     CorrectedReport, CountEffects, CountHistory, CountRulesStart, DailyChangeCount, DateHistory, DateJumps, DateRecord,
     Decision, EmptiedLots, ExternalChanges, FormerActivity, HoldLink, HouseholdHold, ItemHistory, LastCounts, LastMove,
-    LastRestart, LotHistory, LotHistoryStart, MergedHousehold, MovedCharges, NextChangeId, OfficerNames, OfflineDepot,
+    LastRestart, LotHistory, LotHistoryStart, MergedHousehold, NextChangeId, OfficerNames, OfflineDepot,
     OfflineSettings, Overdraws, PrecedingCount, ProvisionalChange, PublicationRecord, PublishedBody, ReadinessReport,
     Reassignment, ReassignmentHeight, RecallDates, Record, RefundedRanges, ReplacedLimits, ReplacementChange,
     ReplacementOrigin, SettingValue, SettledChange, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
@@ -127,7 +127,6 @@ define_tables! {
     HoldLink: (NodeIndex, (u32, CardNumber)),
     BookedTags: (NodeIndex, (u32, u16)),
     Overdraws: CardNumber,
-    MovedCharges: ChangeId,
     ReplacedLimits: ItemIndex,
     ReassignmentHeight: CardNumber,
 }

@@ -35,7 +35,9 @@ pub(crate) struct Departure {
     /// The number of persons who stayed.
     pub remaining_size: u8,
     /// Of the source's usages with the change's date, those from this ordinal on follow the change.
-    pub next_ordinal: u8,
+    pub source_ordinal: u8,
+    /// The same for the usages of the target.
+    pub target_ordinal: u8,
     /// The change that this one undoes.
     pub undone_id: Option<ChangeId>,
 }
@@ -43,6 +45,13 @@ pub(crate) struct Departure {
 impl MemberChange {
     pub fn get_source(&self) -> Option<CardNumber> {
         self.departure.map(|departure| departure.source)
+    }
+
+    /// Returns the lowest ordinal of a usage with the change's date that follows it in the household with `first_card`.
+    pub fn get_next_ordinal(&self, first_card: CardNumber) -> u16 {
+        let select_ordinal =
+            |it: Departure| if it.source == first_card { it.source_ordinal } else { it.target_ordinal };
+        self.departure.map_or(0, select_ordinal).into()
     }
 
     pub fn iter_households(&self) -> impl Iterator<Item = CardNumber> + use<> {

@@ -55,18 +55,16 @@ pub(crate) enum UndoRecord {
         id: ChangeId,
         is_undone: bool,
     },
-    /// An issue of the offline counter. If it has `shares`, they hold its charges, each for one household and line.
-    OfflineIssue {
-        handover: Handover,
-        shares: Vec<Handover>,
-    },
+    OfflineIssue(Handover),
 }
 
 impl UndoRecord {
     pub fn into_handover(self) -> Option<Handover> {
         match self {
-            Self::Issue(handover) | Self::LateIssue(handover) | Self::Basket(handover) => Some(handover),
-            Self::OfflineIssue { handover, .. } => Some(handover),
+            Self::Issue(handover)
+            | Self::LateIssue(handover)
+            | Self::Basket(handover)
+            | Self::OfflineIssue(handover) => Some(handover),
             _ => None,
         }
     }

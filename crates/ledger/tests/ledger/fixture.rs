@@ -65,6 +65,7 @@ pub fn seal_link_key(committee: &Committee) -> LinkKeyRotation {
     LinkKeyRotation::seal(&LinkKey([7; 16]), &create_key(500), committee)
 }
 
+#[derive(Clone)]
 pub struct Fixture {
     pub genesis: Genesis,
     pub ledger: Ledger,

@@ -79,10 +79,10 @@ fn no_split_or_merge_yields_a_second_ration() {
 
 #[test]
 fn reversed_merge_frees_the_household_that_has_not_collected() {
-    for (source, target) in [(1, 2), (2, 1)] {
+    for (source, target, day_index) in [(1, 2, 0), (2, 1, 0), (1, 2, 1), (2, 1, 1)] {
         let mut fixture = create_fixture();
         fixture.assert_applied(0, create_issue(1, 1));
-        fixture.submit_operation(Operation::SetDate(fixture.ledger.date().add_days(1))).unwrap();
+        fixture.set_day(day_index);
         let merge = fixture.assert_applied(0, create_move("merge_household", source, target, Some(2)));
         assert_eq!(get_remaining(&fixture, target), 0);
         fixture.assert_applied(0, create_reverse(merge));

@@ -32,6 +32,7 @@ mod loads;
 mod lot_holds;
 mod messages;
 mod offline_counter;
+mod offline_order;
 mod periods;
 mod physical_stock;
 mod rations;

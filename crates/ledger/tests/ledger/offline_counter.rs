@@ -306,7 +306,6 @@ fn a_merge_that_was_reversed_without_the_depots_knowledge_moves_no_part_of_a_han
 }
 
 #[test]
-#[should_panic(expected = "known bug: the last collection has the date of the split")]
 fn the_last_collection_keeps_its_date_after_an_unseen_split() {
     let mut fixture = create_fixture("home_depot");
     fixture.apply_operation(json!({"update": {"set_registration": {"is_enabled": true}}}));
@@ -316,11 +315,10 @@ fn the_last_collection_keeps_its_date_after_an_unseen_split() {
         .assert_applied(OTHER_DEPOT, json!({"kind": "split_household", "household": CARD, "new_card": 7, "size": 1}));
     assert_eq!(list_markers(&fixture.commit_at_home(&entry)), []);
     let date = fixture.get_rice_allowance(CARD).last_collection.unwrap().date;
-    assert_eq!(date, fixture.get_date(0), "known bug: the last collection has the date of the split");
+    assert_eq!(date, fixture.get_date(0));
 }
 
 #[test]
-#[should_panic(expected = "known bug: a merge ends the deduction of an overdraw")]
 fn an_overdraw_follows_a_household_that_merges() {
     let mut fixture = create_fixture("any_depot");
     fixture.apply_operation(json!({"update": {"set_registration": {"is_enabled": true}}}));
@@ -330,7 +328,7 @@ fn an_overdraw_follows_a_household_that_merges() {
     assert_eq!(list_markers(&fixture.commit_at_home(&entry)), [MovementKind::OverAllowance]);
     fixture.assert_applied(OTHER_DEPOT, json!({"kind": "merge_household", "household": CARD, "new_card": 7}));
     fixture.set_day(30);
-    assert_eq!(fixture.get_rice_allowance(7).remaining, 120, "known bug: a merge ends the deduction of an overdraw");
+    assert_eq!(fixture.get_rice_allowance(7).remaining, 120);
 }
 
 #[test]

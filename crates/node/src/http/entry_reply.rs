@@ -2,7 +2,9 @@
 
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, OfflineOutcome, ReversedBy, Verdict};
-use slotledger_ledger::{DepotStatus, EncodedEntry, Entry, EntryKind, EntryRequest, Ledger, Movement, MovementKind};
+use slotledger_ledger::{
+    DepotStatus, EncodedEntry, Entry, EntryKind, EntryRequest, Ledger, Movement, MovementKind, Rejection,
+};
 use slotledger_replica::{Submission, SubmissionState};
 
 use super::reading::ReadSnapshot;
@@ -120,6 +122,7 @@ pub(super) fn describe_submission(
         let is_issue = matches!(reply.entry.kind, EntryKind::Issue | EntryKind::Basket);
         reply.offline_outcome = match reply.status {
             EntryStatus::Pending => Some(if is_issue { OfflineOutcome::HandOver } else { OfflineOutcome::Stored }),
+            _ if reply.verdict.rejection_code.as_deref() == Some(Rejection::NothingToWithdraw.code()) => None,
             _ if reply.is_applied() || ledger.is_offline_entry_booked(depot, &submission.entry) => {
                 Some(OfflineOutcome::Booked)
             }

@@ -109,7 +109,7 @@ impl Replica {
             entry,
             submitted_by: draft.submitted_by.clone(),
             submitted_unix_ms: clock.unix_ms,
-            is_unknown,
+            is_unknown: is_unknown || self.is_late_withdrawal(view, request),
         };
 
         Ok(Admitted::Submission(self.queue.create_submission(view, new_submission, submit)?))
@@ -193,7 +193,7 @@ impl Replica {
         }
         let content = ledger.resolve_request(&draft.request)?;
         messages::check_message(context, &self.queue, &content)?;
-        self.check_resend_complete(context, &draft.request)?;
+        self.check_resend_complete(view, &draft.request)?;
         let (draft, repetition_result) = match self.check_repetition(view, context.store, draft, clock) {
             // The question says that the entry would be recorded, which is false for a count that a later one supersedes.
             Err(error) if draft.request.kind == EntryKind::Count => (Cow::Borrowed(draft), Err(error)),

@@ -10,6 +10,7 @@ use crate::queue::check_view;
 use crate::refusal::{AdmissionError, Refusal};
 use crate::replica::Replica;
 use crate::store::Store;
+use crate::view::View;
 
 /// The most entries that wait in the queue of an offline counter.
 pub const MAX_OFFLINE_QUEUE_COUNT: usize = 10_000;
@@ -79,19 +80,18 @@ impl Replica {
         }
     }
 
-    /// Refuses an issue to a household of which a device may hold a handover that this disk lacks.
-    pub(super) fn check_resend_complete<S: Store>(
-        &mut self,
-        context: &Context<S>,
-        request: &EntryRequest,
-    ) -> Result<(), AdmissionError<S::Error>> {
-        let Context { view, store, depot, ledger, .. } = *context;
-        let is_issue = matches!(request.kind, EntryKind::Issue | EntryKind::Basket);
-        let Some(card) = request.household.filter(|_| is_issue && self.is_resend_awaited(view)) else { return Ok(()) };
-        // A queued replacement, split or merge may bring the persons to `card` before the issue executes.
-        let next_ledger = self.queue.get_preview(view, store).map_err(AdmissionError::Store)?.execute_entries();
-        let is_refused = [ledger, next_ledger].iter().any(|ledger| ledger.is_served_offline_by(card, depot));
-        if is_refused { Err(ClosedReason::AwaitsResend.into()) } else { Ok(()) }
+    /// Refuses every household's issue while a device may hold an offline entry that this disk lacks. A handover may be
+    /// for the same persons, and a withdrawal may name the position that the issue would get.
+    pub(super) fn check_resend_complete(&self, view: &View, request: &EntryRequest) -> Result<(), ClosedReason> {
+        let is_issue = matches!(request.kind, EntryKind::Issue | EntryKind::Basket) && request.household.is_some();
+        if is_issue && self.is_resend_awaited(view) { Err(ClosedReason::AwaitsResend) } else { Ok(()) }
+    }
+
+    /// Returns whether `request` resends a withdrawal although the depot has served households again. Another issue may then
+    /// have the position of its scan, so it must not be sent.
+    pub(super) fn is_late_withdrawal(&self, view: &View, request: &EntryRequest) -> bool {
+        let tag = request.offline_tag.filter(|tag| tag.withdrawal.is_some());
+        !self.offline.awaits_resend && tag.is_some_and(|tag| !view.ledger.is_offline_tag_booked(view.depot, tag))
     }
 }
 

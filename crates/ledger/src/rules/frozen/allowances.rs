@@ -23,6 +23,7 @@ impl Allowance {
         Self {
             limit,
             used: usage.map_or(0, |usage| usage.quantity),
+            advance: 0,
             period,
             last_collection: usage.map(|usage| usage.collection),
         }

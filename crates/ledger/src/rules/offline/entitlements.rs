@@ -2,9 +2,12 @@
 
 use super::issue::Collection;
 use crate::{
-    CardNumber, Date, Item, ItemIndex,
-    rules::Executor,
-    state::{Household, HouseholdHold, ReplacedLimit, ReplacedLimits, SizeChange},
+    Item, ItemIndex,
+    rules::{
+        Executor,
+        registration::{Family, Stage},
+    },
+    state::{HouseholdHold, ReplacedLimit, ReplacedLimits, SizeChange},
 };
 
 impl Executor<'_> {
@@ -30,23 +33,15 @@ impl Executor<'_> {
         period.start.max(self.globals.start_date) >= horizon
     }
 
-    /// Returns what `household` had left in the period of `collection`, or `None` if the item had no limit.
-    pub(super) fn find_remaining(
-        &mut self,
-        first_card: CardNumber,
-        household: &Household,
-        collection: &Collection,
-    ) -> Option<u64> {
-        let limit = self.find_period_limit(collection, self.compute_period_size(first_card, household, collection))?;
-        self.allowance_end_date = collection.period.end;
-        let allowance = self.get_allowance_on(household, collection.item, collection.date);
-        self.allowance_end_date = Date::MAX;
-        allowance.map(|allowance| limit.saturating_sub(allowance.used))
+    /// Returns the household's limit in `stage`, or `None` if the item had none in the period of `collection`.
+    pub(super) fn find_stage_limit(&self, family: &Family, stage: Stage, collection: &Collection) -> Option<u64> {
+        self.find_period_limit(collection, self.compute_stage_size(family, stage, collection))
     }
 
-    /// Returns the size of `household` at the end of the period of `collection`. A smaller size that the depot had not
-    /// received does not count.
-    fn compute_period_size(&self, first_card: CardNumber, household: &Household, collection: &Collection) -> u64 {
+    /// Returns the household's size in `stage`, by what officers had set at the end of the period of `collection`. A smaller
+    /// size that the depot had not received does not count.
+    fn compute_stage_size(&self, family: &Family, stage: Stage, collection: &Collection) -> u64 {
+        let (first_card, household) = (stage.first_card, &family.accounts[&stage.first_card].household);
         let hold = self.transaction.get::<HouseholdHold>((first_card, self.depot));
         let size_changes = hold.map(|hold| hold.size_changes).unwrap_or_default();
         let sum_differences = |is_selected: &dyn Fn(&SizeChange) -> bool| -> i64 {
@@ -60,12 +55,15 @@ impl Executor<'_> {
         let last_departure = self.iter_changes(first_card).last().and_then(|(_, change, _)| change.departure);
         let is_emptied = last_departure.is_some_and(|it| (it.source, it.remaining_size) == (first_card, 0));
         let present_size = if is_emptied && !household.is_registered() { 0 } else { household.get_size() };
-        let mut size = i64::from(present_size) - unseen_difference.min(later_difference);
-        for (_, change, _) in self.iter_changes(first_card) {
-            if self.get_change_date(&change) >= collection.period.end {
+        let (end_id, mut size) = (*family.get_change_ids(stage).end(), i64::from(present_size));
+        for (id, change, _) in Vec::from_iter(self.iter_changes(first_card)).into_iter().rev() {
+            if id >= end_id || self.get_change_date(&change) >= collection.period.end {
                 size += i64::from(change.size) * if change.target == first_card { -1 } else { 1 };
+                // Persons who go back to a suspended household do not raise its size.
+                size = if present_size == 0 { size.max(0) } else { size };
             }
         }
+        size -= unseen_difference.min(later_difference);
         size.clamp(0, u8::MAX.into()).unsigned_abs()
     }
 

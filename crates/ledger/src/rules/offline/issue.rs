@@ -1,14 +1,14 @@
 //! Books what the offline counter has handed over. The goods are gone, so no allowance, suspension, recall or shortage
 //! rejects the entry; each leaves a movement that reports list.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use crate::{
     CardNumber, Date, ItemIndex, Line, MovementKind, Rejection,
     rules::{Executor, stock::Cause},
     state::{
-        ChangeId, Charge, Handover, Household, IssuedLine, Lot, MemberChange, MovedCharges, Parcel, Reassignment,
-        ReassignmentHeight, RecalledLots, UndoRecord,
+        Charge, Handover, Household, IssuedLine, Lot, Parcel, Reassignment, ReassignmentHeight, RecalledLots,
+        UndoRecord,
     },
 };
 
@@ -24,27 +24,6 @@ pub(super) struct Collection {
     pub base_height: u32,
 }
 
-/// Returns the households that have, after `changes`, any person who was in the one with `first_card` before them. A ration
-/// per household counts in full for each. A household may be repeated.
-fn list_sharing_households(
-    first_card: CardNumber,
-    changes: &BTreeMap<ChangeId, MemberChange>,
-) -> impl Iterator<Item = CardNumber> + use<> {
-    // By the change that has brought such persons, their household.
-    let mut arrivals = BTreeMap::from([(None, first_card)]);
-    for (&id, change) in changes {
-        let Some(departure) = change.departure else { continue };
-        let undone_id = departure.undone_id.filter(|id| departure.remaining_size > 0 && changes.contains_key(id));
-        let has_share = match undone_id {
-            Some(_) => arrivals.remove(&undone_id).is_some(),
-            None => arrivals.values().any(|&card| card == departure.source),
-        };
-        arrivals.retain(|_, card| *card != departure.source || departure.remaining_size > 0);
-        arrivals.extend(has_share.then_some((Some(id), change.target)));
-    }
-    arrivals.into_values()
-}
-
 impl Executor<'_> {
     pub(super) fn execute_offline_issue(
         &mut self,
@@ -57,10 +36,9 @@ impl Executor<'_> {
         let is_blocked = self.find_former_holder(first_card).is_none_or(|(_, household)| {
             !household.is_registered() || household.get_size() == 0 && self.find_merge_target(&household).is_none()
         });
-        let (mut handover, mut shares) = (Handover { card: Some(first_card), date, lines: Vec::new() }, Vec::new());
+        let mut handover = Handover { card: Some(first_card), date, lines: Vec::new() };
         for line @ &Line { item, .. } in lines {
             let parcels = self.remove_offline_stock(line, date)?;
-            handover.lines.push(IssuedLine { item, parcels, charge: Charge::None });
             if is_blocked {
                 self.record_movement(item, None, 0, MovementKind::BlockedCard.into());
             }
@@ -69,16 +47,10 @@ impl Executor<'_> {
             if self.has_limit(item) && !self.is_period_retained(&collection) {
                 self.record_movement(item, None, 0, MovementKind::UncheckedAllowance.into());
             }
-            for (card, quantity) in self.divide_among_households(first_card, &collection, line.quantity) {
-                shares.push(self.charge_share(card, &collection, quantity));
-            }
+            let charge = self.charge_served_household(first_card, &collection, line.quantity);
+            handover.lines.push(IssuedLine { item, parcels, charge });
         }
-        if shares.iter().all(|share| (share.card, share.date) == (handover.card, date)) {
-            for (line, share) in handover.lines.iter_mut().zip(shares.drain(..)) {
-                line.charge = share.lines[0].charge;
-            }
-        }
-        self.append_undo_record(&UndoRecord::OfflineIssue { handover, shares });
+        self.append_undo_record(&UndoRecord::OfflineIssue(handover));
         Ok(())
     }
 
@@ -127,102 +99,28 @@ impl Executor<'_> {
         Ok(parcels)
     }
 
-    /// Divides `quantity` by first card among the households in which the persons are now whom the depot saw in the one
-    /// with `first_card`. A change after the collection's period moves none of its allowances.
-    fn divide_among_households(
-        &mut self,
-        first_card: CardNumber,
-        collection: &Collection,
-        quantity: u64,
-    ) -> BTreeMap<CardNumber, u64> {
-        let (mut shares, mut moved_quantities) =
-            (BTreeMap::from([(first_card, quantity)]), BTreeMap::<ChangeId, u64>::new());
-        let mut changes = self.list_family_changes(first_card, Date::default(), true);
-        changes.retain(|_, change| {
-            change.height > collection.base_height.into() && self.get_change_date(change) < collection.period.end
-        });
-        if self.is_limit_per_household(collection.item) {
-            return list_sharing_households(first_card, &changes).map(|card| (card, quantity)).collect();
-        }
-        for (id, change) in changes {
-            let Some(departure) = change.departure else { continue };
-            // Persons who have joined since had no part in the handover, so they take none back.
-            moved_quantities.insert(id, 0);
-            let Some(share) = shares.get_mut(&departure.source) else { continue };
-            // The carry-over of earlier collections rounds up, so the sum of both stays within each allowance.
-            let old_size = u128::from(change.size) + u128::from(departure.remaining_size);
-            let even_quantity = (u128::from(*share) * u128::from(change.size) / old_size) as u64;
-            let brought_quantity =
-                departure.undone_id.filter(|_| departure.remaining_size > 0).and_then(|id| moved_quantities.get(&id));
-            let moved_quantity = brought_quantity.map_or(even_quantity, |&quantity| quantity.min(*share));
-            *share -= moved_quantity;
-            *shares.entry(change.target).or_default() += moved_quantity;
-            moved_quantities.insert(id, moved_quantity);
-            let MovedCharges(mut charges) = self.transaction.get(id).unwrap_or_default();
-            let charge = charges.entry((collection.item, collection.period.start)).or_default();
-            *charge = charge.saturating_add(moved_quantity);
-            charges.retain(|&(item, date), _| {
-                self.get_period(item, date).is_some_and(|it| it.end > self.get_retention_start(item))
-            });
-            self.transaction.put(id, &MovedCharges(charges));
-        }
-        if shares.len() > 1 && self.has_limit(collection.item) {
-            self.rebalance_shares(&mut shares, collection);
-        }
-        shares.retain(|_, quantity| *quantity > 0);
-        shares
-    }
-
-    /// Moves what exceeds one household's allowance to the others that have some left. Part of the persons may have
-    /// collected before, and the goods were then meant for the rest.
-    fn rebalance_shares(&mut self, shares: &mut BTreeMap<CardNumber, u64>, collection: &Collection) {
-        let remainders = Vec::from_iter(shares.keys().map(|&card| {
-            let holder = self.find_former_holder(card).filter(|(_, household)| household.is_registered());
-            holder.and_then(|(_, household)| self.find_remaining(card, &household, collection)).unwrap_or(0)
-        }));
-        let mut pairs = Vec::from_iter(shares.values_mut().zip(remainders));
-        for source in 0..pairs.len() {
-            for target in 0..pairs.len() {
-                let excess = pairs[source].0.saturating_sub(pairs[source].1);
-                let quantity = excess.min(pairs[target].1.saturating_sub(*pairs[target].0));
-                *pairs[source].0 -= quantity;
-                *pairs[target].0 += quantity;
-            }
-        }
-    }
-
-    /// Returns what offline issues have charged of `item` in the period from `period_start` to the persons of change `id`.
-    pub(in crate::rules) fn get_moved_charge(&self, id: ChangeId, item: ItemIndex, period_start: Date) -> u64 {
-        self.transaction
-            .get(id)
-            .and_then(|MovedCharges(charges)| charges.get(&(item, period_start)).copied())
-            .unwrap_or(0)
-    }
-
-    /// Charges `quantity` to the household with `first_card`, and returns what a reversal must refund.
-    fn charge_share(&mut self, first_card: CardNumber, collection: &Collection, quantity: u64) -> Handover {
-        let Collection { item, date, ref period, .. } = *collection;
+    /// Charges `quantity` to the household with `first_card` as the depot knew it, before every later move.
+    fn charge_served_household(&mut self, first_card: CardNumber, collection: &Collection, quantity: u64) -> Charge {
+        let Collection { item, date, ref period, base_height } = *collection;
         let (card, mut household) = self.find_former_holder(first_card).unwrap_or_else(|| {
             self.charge_card_quota();
             (first_card, Household::create_unregistered(self.depot))
         });
-        let excess =
-            self.find_remaining(first_card, &household, collection).map_or(0, |it| quantity.saturating_sub(it));
-        // The share is that of the present members, so the usage must follow every departure of its period.
-        let departure_dates = self.list_departures(&household).into_iter().map(|change| self.get_change_date(&change));
-        let last_departure_date = departure_dates.filter(|other| (date..period.end).contains(other)).max();
-        let (today, date) = (self.globals.date, last_departure_date.unwrap_or(date));
-        if last_departure_date.is_some() || household.usages.len() >= MAX_DELAYED_USAGE_COUNT {
+        let old_family = self.load_family((first_card, &household), item, date, period.end);
+        // All states between two moves give one height, so that the usages of many handovers can be summed.
+        let move_heights = self.list_moves(&household).into_iter().map(|it| it.height.try_into().unwrap_or(u32::MAX));
+        let base_height = move_heights.map(|height| if height <= base_height { height } else { 0 }).max();
+        let today = self.globals.date;
+        if household.usages.len() >= MAX_DELAYED_USAGE_COUNT {
             self.globals.date = date;
         }
-        let charge = self.add_usage(&mut household, item, quantity, Some(date).filter(|_| date < self.globals.date));
+        let late_date = Some(date).filter(|_| date < self.globals.date);
+        let charge = self.add_usage(&mut household, item, quantity, late_date, base_height);
         self.globals.date = today;
-        if excess > 0 {
-            self.add_overdraw(card, &mut household, item, excess, period);
+        self.put_household(card, household);
+        if old_family.is_some_and(|old_family| self.record_overdraws(first_card, &old_family, collection)) {
             self.record_movement(item, None, 0, MovementKind::OverAllowance.into());
         }
-        self.put_household(card, household);
-        let line = IssuedLine { item, parcels: vec![Parcel { lot: None, quantity }], charge };
-        Handover { card: Some(first_card), date, lines: vec![line] }
+        charge
     }
 }

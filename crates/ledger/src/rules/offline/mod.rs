@@ -47,7 +47,7 @@ pub enum CollectionPolicy {
 }
 
 impl OfflineSettings {
-    fn has_ever_been_enabled(&self) -> bool {
+    pub(super) fn has_ever_been_enabled(&self) -> bool {
         self.is_enabled || self.disabling.is_some()
     }
 }
@@ -102,11 +102,6 @@ impl Executor<'_> {
     pub fn may_serve_offline(&self, depot: NodeIndex) -> bool {
         let settings = self.get_offline_settings();
         settings.is_enabled || self.get_offline_depot(depot).select_unacknowledged(settings.disabling).is_some()
-    }
-
-    /// Returns the days by which changes of members outlive their collections: an offline issue may follow them so late.
-    pub(super) fn get_offline_retention_days(&self) -> u16 {
-        if self.get_offline_settings().has_ever_been_enabled() { MAX_OFFLINE_DAYS } else { 0 }
     }
 
     /// Returns whether a change waits for `depot`'s acknowledgement.

@@ -3,7 +3,7 @@
 use slotledger_crypto::NodeIndex;
 
 use crate::{
-    MovementKind, Rejection, Withdrawal,
+    EncodedEntry, MovementKind, Rejection, Withdrawal,
     rules::Executor,
     state::{SystemEntries, UndoRecord},
 };
@@ -15,6 +15,12 @@ impl Executor<'_> {
         let first_pending_sequence = predicted_sequence.saturating_sub(withdrawal.queue_index.into());
         (system_sequences.into_iter().filter(|&other| other >= first_pending_sequence))
             .fold(predicted_sequence, |sequence, other| sequence.saturating_add((other <= sequence).into()))
+    }
+
+    /// Books the tag of a withdrawal that has found no scan. A copy could otherwise find a later issue at that position.
+    pub(in crate::rules) fn consume_withdrawal_tag(&mut self, entry: &EncodedEntry) {
+        let tag = entry.get_offline_tag().expect("only a withdrawal finds nothing to withdraw");
+        self.record_tag(tag).expect("the tag was accepted before the rollback");
     }
 
     /// Reverses the issue that would have had `predicted_sequence` if no generated entry had overtaken it.

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    CardNumber, Date,
+    CardNumber, Date, MAX_OFFLINE_DAYS,
     rules::Executor,
     state::{
         ChangeId, ChangeLink, Departure, Household, HouseholdStatus, LastMove, MemberChange, MergedHousehold,
-        MovedCharges, NextChangeId, ProvisionalChange, SettledChange,
+        NextChangeId, ProvisionalChange, SettledChange,
     },
 };
 
@@ -28,17 +28,22 @@ impl Executor<'_> {
     /// Takes up to `size` persons, who join the household `target`, from the household that holds or held `card`.
     pub(super) fn remove_members(&mut self, card: CardNumber, size: u8, target: CardNumber) -> Option<Departure> {
         let (card, household) = self.find_former_holder(card)?;
-        let today = (self.globals.date, self.settings.get_epoch(), 0);
-        let usages = household.usages.iter().filter(|it| (it.collection.date, it.epoch, it.delay_days) == today);
-        let ordinals = usages.filter_map(|usage| usage.get_last_ordinal());
-        let last_ordinal = ordinals.chain(self.get_first_ordinal(&household)).max().unwrap_or(0);
-        let (old_size, next_ordinal) = (household.get_size(), (last_ordinal + 1).min(MAX_ORDINAL) as u8);
+        let (old_size, source_ordinal) = (household.get_size(), self.compute_next_ordinal(&household));
+        let target_ordinal = self.find_former_holder(target).map_or(1, |(_, it)| self.compute_next_ordinal(&it));
         let remaining_size = old_size.saturating_sub(size);
         let source = self.resize_household(card, household, remaining_size);
         if old_size > 0 && remaining_size == 0 {
             self.transaction.put(source, &MergedHousehold { target });
         }
-        Some(Departure { source, remaining_size, next_ordinal, undone_id: None })
+        Some(Departure { source, remaining_size, source_ordinal, target_ordinal, undone_id: None })
+    }
+
+    /// Returns an ordinal that follows today's collections and moves of `household`.
+    fn compute_next_ordinal(&self, household: &Household) -> u8 {
+        let today = (self.globals.date, self.settings.get_epoch(), 0);
+        let usages = household.usages.iter().filter(|it| (it.collection.date, it.epoch, it.delay_days) == today);
+        let ordinals = usages.filter_map(|usage| usage.get_last_ordinal());
+        (ordinals.chain(self.get_first_ordinal(household)).max().unwrap_or(0) + 1).min(MAX_ORDINAL) as u8
     }
 
     /// Numbers `change`, charges its depot and lists it under its households. The caller stores it.
@@ -74,7 +79,6 @@ impl Executor<'_> {
     fn unlink_change(&mut self, id: ChangeId, change: &MemberChange) {
         change.iter_households().for_each(|card| self.transaction.delete::<ChangeLink>(get_link_id(card, id)));
         self.release_card_quota(change.depot);
-        self.transaction.delete::<MovedCharges>(id);
     }
 
     /// Deletes the oldest settled changes that no kept collection precedes, at most twice `entry_count`.
@@ -92,17 +96,27 @@ impl Executor<'_> {
         }
     }
 
-    /// Returns the earliest date from which collections of any item are kept.
+    /// Returns the earliest date of a change that a kept collection of any item may precede.
     pub(super) fn get_change_retention_start(&self) -> Date {
-        let starts = (0..).zip(&self.catalog.items).map(|(index, _)| self.get_retention_start(index));
-        starts.min().unwrap_or_default().subtract_days(self.get_offline_retention_days())
+        let has_offline_issues = self.get_offline_settings().has_ever_been_enabled();
+        let starts = (0..).zip(&self.catalog.items).map(|(item, _)| {
+            let start = self.get_retention_start(item);
+            let subtract_period = |date: Date| self.get_period(item, date.subtract_days(1)).map_or(date, |it| it.start);
+            // An overdraw is due up to two periods after its offline issue, whose depot had a state of an earlier date.
+            if has_offline_issues {
+                subtract_period(subtract_period(start)).subtract_days(MAX_OFFLINE_DAYS)
+            } else {
+                start
+            }
+        });
+        starts.min().unwrap_or_default()
     }
 
     pub fn get_change_date(&self, change: &MemberChange) -> Date {
         self.settings.correct_recorded_date(change.date, change.epoch)
     }
 
-    fn get_latest_date(&self, change: &MemberChange) -> Date {
+    pub(super) fn get_latest_date(&self, change: &MemberChange) -> Date {
         self.get_change_date(change).max(change.date)
     }
 

@@ -3,12 +3,14 @@
 mod carry_over;
 mod changes;
 mod entry;
+mod family;
 mod review;
 mod shared_collections;
 mod sizes;
 
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::family::{Family, Stage, clamp_quantity};
 pub use self::{entry::HouseholdEntry, review::ChangeReference};
 use super::Executor;
 use crate::{

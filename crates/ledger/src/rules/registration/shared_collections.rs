@@ -5,50 +5,61 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::carry_over::Account;
+use super::family::{Carried, Family, Move, Stage};
 use crate::{
-    CardNumber, ItemIndex,
+    CardNumber, Collection,
     rules::Executor,
-    state::{ChangeId, Departure, MemberChange},
+    state::{ChangeId, Usage},
 };
 
-/// A usage, by its household's first card and its index there.
-type UsageId = (CardNumber, usize);
+/// A charge, by its household's first card and its index there.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ChargeId {
+    Usage(CardNumber, usize),
+    Overdraw(CardNumber, usize),
+}
 
 impl Executor<'_> {
-    /// Charges each of `accounts` with the other households' collections of `item` that `changes` have brought to it.
-    pub(super) fn share_collections(
-        &self,
-        accounts: &mut BTreeMap<CardNumber, Account>,
-        item: ItemIndex,
-        changes: &[(ChangeId, &MemberChange, Departure)],
-    ) {
+    /// Returns by first card the other households' charges that the first `move_count` moves of `family` have brought.
+    pub(super) fn share_collections(&self, family: &Family, move_count: usize) -> BTreeMap<CardNumber, Carried> {
         // By change, its target and what it has brought.
-        let mut arrivals = BTreeMap::<ChangeId, (CardNumber, BTreeSet<UsageId>)>::new();
-        for &(id, change, Departure { source, undone_id, .. }) in changes {
-            let Some(account) = accounts.get(&source) else { continue };
+        let mut arrivals = BTreeMap::<ChangeId, (CardNumber, BTreeSet<ChargeId>)>::new();
+        for (end_index, Move { id, change, departure }) in family.moves[..move_count].iter().enumerate() {
+            let source = departure.source;
+            let Some(account) = family.accounts.get(&source) else { continue };
             // Persons who go back have had no part in what was collected before they came.
-            let undone_change = changes.iter().find(|(other, ..)| Some(*other) == undone_id);
-            let first_date = undone_change.map_or(account.own.period.start, |(_, it, _)| self.get_change_date(it));
-            let usages = account.household.usages.iter().enumerate().filter(|(_, usage)| {
-                usage.item == item
-                    && self.settings.correct_date(usage) >= first_date
-                    && self.precedes_change(usage, change)
+            let arrival = family.moves.iter().find(|other| Some(other.id) == departure.undone_id);
+            let follows_arrival =
+                |usage: &Usage| arrival.is_none_or(|it| !self.precedes_change(source, usage, &it.change));
+            let usages = self.iter_preceding_usages(family, Stage { first_card: source, end_index });
+            let usages = usages.filter(|(_, usage)| usage.quantity > 0 && follows_arrival(usage));
+            let change_ids = departure.undone_id.map_or(0, |undone_id| undone_id + 1)..=*id;
+            let overdraws = account.overdraws.iter().enumerate().filter(|(_, overdraw)| {
+                overdraw.get_charge(&family.period) > 0 && change_ids.contains(&overdraw.first_change_id)
             });
-            let mut usage_ids = BTreeSet::from_iter(usages.map(|(index, _)| (source, index)));
-            if undone_id.and_then(|id| arrivals.remove(&id)).is_none() {
-                usage_ids.extend(arrivals.values().filter(|(target, _)| *target == source).flat_map(|(_, ids)| ids));
+            let mut charge_ids = BTreeSet::from_iter(usages.map(|(index, _)| ChargeId::Usage(source, index)));
+            charge_ids.extend(overdraws.map(|(index, _)| ChargeId::Overdraw(source, index)));
+            if departure.undone_id.and_then(|id| arrivals.remove(&id)).is_none() {
+                charge_ids.extend(arrivals.values().filter(|(target, _)| *target == source).flat_map(|(_, ids)| ids));
             }
-            arrivals.insert(id, (change.target, usage_ids));
+            arrivals.insert(*id, (change.target, charge_ids));
         }
+        let mut totals = BTreeMap::<_, Carried>::new();
         let charges = arrivals.values().flat_map(|(target, ids)| ids.iter().map(move |&id| (*target, id)));
-        for (target, (card, index)) in BTreeSet::from_iter(charges.filter(|(target, (card, _))| target != card)) {
-            let usage = accounts[&card].household.usages[index];
-            let Some(account) = accounts.get_mut(&target).filter(|_| usage.quantity > 0) else { continue };
-            account.carried_in = account.carried_in.saturating_add(usage.quantity);
-            let collection = crate::Collection { date: self.settings.correct_date(&usage), ..usage.collection };
-            account.shared_collection =
-                account.shared_collection.into_iter().chain([collection]).max_by_key(|it| it.date);
+        for (target, id) in BTreeSet::from_iter(charges) {
+            let (quantity, collection) = match id {
+                ChargeId::Usage(card, _) | ChargeId::Overdraw(card, _) if card == target => continue,
+                ChargeId::Overdraw(card, index) => (family.accounts[&card].overdraws[index].quantity, None),
+                ChargeId::Usage(card, index) => {
+                    let usage = family.accounts[&card].household.usages[index];
+                    (usage.quantity, Some(Collection { date: self.settings.correct_date(&usage), ..usage.collection }))
+                }
+            };
+            let carried = totals.entry(target).or_default();
+            carried.quantity_in = carried.quantity_in.saturating_add(quantity);
+            carried.shared_collection =
+                carried.shared_collection.into_iter().chain(collection).max_by_key(|it| it.date);
         }
+        totals
     }
 }

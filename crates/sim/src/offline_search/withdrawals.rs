@@ -1,0 +1,77 @@
+//! Histories in which a withdrawal outlives the disk that had its scan, and another issue may get the scan's position.
+
+use serde_json::{Value, json};
+use slotledger_http_api::Role;
+use slotledger_replica::{ClosedReason, Refusal, SubmissionState};
+
+use super::{Depot, HOUSEHOLD_COUNT, OPENING_STOCK, World, create_genesis};
+
+/// The request of a household whose home is not depot 0.
+fn create_issue() -> Value {
+    json!({"kind": "issue", "item": "rice", "quantity": 1, "household": HOUSEHOLD_COUNT - 1})
+}
+
+impl World {
+    /// Returns a world in which depot 0 has lost `receipt_count` receipts, a scan and its withdrawal, which a device keeps.
+    fn create_with_lost_withdrawal(receipt_count: u64) -> Self {
+        let mut world = Self::new(&create_genesis(), 0);
+        world.start_day(0);
+        world.apply_operation(json!({"update": {"set_collection": {"policy": "any_depot"}}}));
+        world.drain_queues();
+        for quantity in 1..=receipt_count {
+            let receipt = json!({"kind": "receive", "item": "rice", "quantity": quantity, "occurred_on": "now"});
+            world.submit_request(0, receipt).unwrap();
+        }
+        let (clock, (scan_id, _)) = (world.get_clock(), world.submit_request(0, create_issue()).unwrap());
+        world.depots[0].review_state(false, clock);
+        let Depot { replica, view, .. } = &mut world.depots[0];
+        replica.open_offline_counter(view, clock).unwrap();
+        world.submit_request(0, json!({"kind": "reverse", "target_id": scan_id, "is_offline": true})).unwrap();
+        world.replace_disk();
+        world
+    }
+
+    fn replace_disk(&mut self) {
+        self.depots[0] = Depot::boot(0, Depot::create_empty_disk(&self.genesis_ledger), None, self.create_id());
+        while !self.depots[0].view.is_recovered {
+            self.run_round();
+        }
+    }
+}
+
+#[test]
+fn resent_withdrawal_reverses_no_later_issue() {
+    let mut world = World::create_with_lost_withdrawal(0);
+    let result = world.submit_request(0, create_issue());
+    assert!(matches!(result, Err(Refusal::Closed(ClosedReason::AwaitsResend))), "{result:?}");
+    world.follow_devices(0);
+    world.submit_request(0, create_issue()).unwrap();
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK - 1);
+}
+
+#[test]
+fn withdrawal_that_is_resent_after_the_supervisors_statement_reverses_no_later_issue() {
+    let mut world = World::create_with_lost_withdrawal(0);
+    let (id, entry) = world.sites[0].kept_entries.pop().unwrap();
+    world.follow_devices(0);
+    world.submit_request(0, create_issue()).unwrap();
+    let clock = world.get_clock();
+    let submission = world.depots[0].submit_request(&id, entry, Role::Supervisor, clock).unwrap();
+    world.drain_queues();
+    assert_eq!((submission.state, world.get_ledger().get_stock(0, 0)), (SubmissionState::Unknown, OPENING_STOCK - 1));
+}
+
+#[test]
+fn withdrawal_that_is_resent_after_two_lost_disks_reverses_no_later_issue() {
+    // The first copy gets the position of the receipt, and the new issue that of the scan.
+    let mut world = World::create_with_lost_withdrawal(1);
+    let kept_entries = world.sites[0].kept_entries.clone();
+    world.follow_devices(0);
+    world.submit_request(0, create_issue()).unwrap();
+    world.drain_queues();
+    world.replace_disk();
+    world.sites[0].kept_entries = kept_entries;
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK - 1);
+}
