@@ -88,11 +88,14 @@ async function capturePages(sizeName, viewport, servedCard) {
     await captureImage(page, `${sizeName}-${name.toLowerCase()}`, true);
   }
   await captureDialogs(page, sizeName);
+  await openPage(page, "Valley");
+  await page.getByText(/^As of/).waitFor();
+  const valley = await captureImage(page, `${sizeName}-valley`);
   await mockLargeValley(page);
   await openPage(page, "Valley");
   await page.getByText(/^As of/).waitFor();
-  await captureImage(page, `${sizeName}-valley`, true);
-  return { counter, valley: await captureImage(page, `${sizeName}-valley-top`) };
+  await captureImage(page, `${sizeName}-large-valley`, true);
+  return { counter, valley };
 }
 
 const REFUSED_CARD = "SV-0412-00731";
@@ -140,9 +143,23 @@ async function createHistory() {
   });
 }
 
+/** Leaves two depots with less than their households may collect. */
+async function createShortages() {
+  /** @type {[depot: number, card: string, item: string, quantity: number][]} */
+  const losses = [
+    [1, "SV-0501-00012", "rice", 99_700],
+    [4, "SV-0804-00047", "beans", 19_800_000],
+  ];
+  for (const [depot, card, item, quantity] of losses) {
+    await cluster.commitOperation("set-household", card, "12", "--home-depot", String(depot));
+    await cluster.getNode(depot).commitEntry({ kind: "write_off", item, quantity, reason_code: "damaged" });
+  }
+}
+
 try {
   await node.addTokens([{ name: "amina", role: "supervisor", token }]);
   await createHistory();
+  await createShortages();
   const [width, height] = [1040, 844];
   const { valley } = await capturePages("desktop", { width, height }, SERVED_CARDS[0]);
   const { counter } = await capturePages("phone", { ...PHONE, height }, SERVED_CARDS[1]);
