@@ -1,4 +1,15 @@
-//! The date on which each movement physically happened. `docs/records.md` states the rules.
+//! The date on which each movement physically happened.
+//!
+//! | Movement | Date |
+//! |---|---|
+//! | Its entry has `occurred_on`, `issued_on` or `counted_on` | That date |
+//! | It reverses such an entry | The same date, or that of a later count that saw the goods before they went back |
+//! | It has no date, and the last count already reflects it | That count's date |
+//! | It has no date, and a count that was booked later includes it | At most that count's `counted_on` |
+//! | It is a transfer without a date | At most the date on which its first goods arrived or came back |
+//! | Any other | The day of its booking |
+//!
+//! The `count_adjustment` that offsets a reclassified movement has the date of the first count after that movement.
 
 mod bounds;
 
