@@ -76,7 +76,7 @@ fn apply_event(rng: &mut ChaCha8Rng, fixtures: &mut [Fixture], day_index: &mut u
     let request: Value = match rng.random_range(0..10) {
         0..2 => create_move("split_household"),
         2..6 => create_move("merge_household"),
-        6 => create_reverse(sequences.pop().unwrap_or(0)),
+        6 => create_reverse(sequences.pop().unwrap_or(u32::MAX.into())),
         7 => {
             let changes = Vec::from_iter(fixtures[0].ledger.iter_provisional_changes(None));
             if let Some(view) = changes.choose(rng) {
