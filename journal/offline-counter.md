@@ -66,3 +66,37 @@ right, its ration never changes, and no depot stays away for long.
 | The date tells who held a card | A card that officers gave out again, at the same depot, charged the new household | The reassignment's height decides |
 | Today's limit and size apply to a past period | A lower ration in April made a handover of March an excess; a greater ration or size hid a true one | The state keeps replaced limits, and a hold keeps the changes of size |
 | A period's collections are still in the state | From 14 days after its end, an overdraw went unreported | Such a handover is marked as unchecked. Keeping the collections would let one silent depot grow the state without bound. |
+
+## One division instead of two
+
+The first version divided a handover at its commit among the households that its persons were in by then, and stored a share in each. The
+ordinary carry-over then ran over those shares. The two divisions had to agree on every undoing, and a stored correction (`MovedCharges`) made
+them agree in most cases. In about 2 of 1,000 histories they did not: seeds 95560, 97545 and 97660 had a false excess, a second ration and an
+unreported overdraw. The shares also needed a false date, to sort behind the moves.
+
+| Option | Verdict |
+|---|---|
+| Refuse a move until the home depot has acknowledged | It needs a second phase for each split, and `undo-depots` would wait for the thief. |
+| Correct the division case by case | Three such corrections had not sufficed. |
+| **Store the handover in the served household, with its base height as its position among the moves** | Chosen. The carry-over that every other collection uses divides it, so the result is that of a serial history. The second division, its rebalancing and its records are deleted. |
+
+An overdraw then has a definition: a collection that would have been rejected in that serial history. Judging only the present households was
+a wrong guess, on paper: a later merge hides the excess, and its reversal brings it back unreported. So each *stage* between two moves is
+judged, which needs the order of a collection and an arrival on one date. The excess moves to the next period at the same position. If it
+also stayed in its own, a later merge would absorb it, and it would be charged twice.
+
+`offline_order.rs` runs each random history twice, with a prompt and a delayed handover, and compares every card.
+
+## A withdrawal after a lost disk
+
+Seed 95129's wrong stock was the known case: after a lost disk, a visitor's issue took the position of a withdrawn scan of the same card.
+
+| Option | Verdict |
+|---|---|
+| A bit in the boot entry says that the queue was lost | A restored backup commits its scan after that entry, so its withdrawal would always fail. |
+| A generated marker before the first new issue | Generated entries wait for the next review, so issues would have to wait for it too. |
+| New issues carry the height of their acceptance | It costs bytes on air for an unknown time. |
+| **No household is served until the devices have resent** | Chosen. It replaces the test for the depot's own households, which had already needed one fix. Visitors now wait for the supervisor too. |
+
+Two more paths lead to the same position. A withdrawal that finds nothing consumes its tag, or a second lost disk would repeat it. One from a
+device that turns up after the supervisor's statement is not sent.
