@@ -159,6 +159,7 @@ impl Executor<'_> {
             has_unbooked_documents: facts.has_unbooked_documents,
             external_change_count: self.get_external_changes(self.depot, item).change_count,
             is_reversible: true,
+            has_retracted_entry: false,
         }
     }
 

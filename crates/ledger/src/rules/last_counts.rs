@@ -28,6 +28,7 @@ impl LastCount {
             has_unbooked_documents: false,
             external_change_count: 0,
             is_reversible: true,
+            has_retracted_entry: false,
         }
     }
 }
@@ -74,6 +75,13 @@ impl Executor<'_> {
     pub(super) fn make_count_irreversible(&mut self, item: ItemIndex, lot: Option<&LotCode>) {
         if let Some(count) = self.find_uncorrected_count(self.depot, item, lot).filter(|count| count.is_reversible) {
             self.replace_last_count(item, lot, Some(LastCount { is_reversible: false, ..count }));
+        }
+    }
+
+    /// Sets [`LastCount::has_retracted_entry`] for the last count of `item` and `lot`.
+    pub(super) fn record_retracted_entry(&mut self, item: ItemIndex, lot: Option<&LotCode>) {
+        if let Some(count) = self.find_uncorrected_count(self.depot, item, lot) {
+            self.replace_last_count(item, lot, Some(LastCount { has_retracted_entry: true, ..count }));
         }
     }
 

@@ -246,6 +246,7 @@ impl Executor<'_> {
             has_unbooked_documents: true,
             external_change_count: self.get_external_changes(self.depot, item).change_count,
             is_reversible: true,
+            has_retracted_entry: false,
         };
         self.replace_last_count(item, parcel.lot_code(), Some(count));
     }

@@ -170,6 +170,7 @@ impl Executor<'_> {
         let is_open = timing.target_sequence.is_some()
             || timing.occurred_on != OccurredOn::Unknown
             || count.has_unbooked_documents
+            || count.has_retracted_entry
             || self.document.has_earlier_waybill && matches!(count.origin, CountOrigin::EarlierRules { .. });
         if is_open { count.get_open_order(timing.target_sequence) } else { Order::Presumed }
     }
@@ -191,6 +192,9 @@ impl Executor<'_> {
         movements.sort_by_key(|&(quantity, _)| quantity < 0);
         movements.into_iter().for_each(|(quantity, cause)| self.record_movement(item, lot, quantity, cause));
         self.make_count_irreversible(item, lot);
+        if self.document.timing.target_sequence.is_some() && cause.kind != MovementKind::CountAdjustment {
+            self.record_retracted_entry(item, lot);
+        }
         self.record_emptied_lots(item, std::slice::from_ref(parcel), &self.get_stock(item));
         let goods = (item, lot.cloned());
         if !self.document.effects.counted_goods.contains(&goods) {

@@ -43,6 +43,9 @@ pub(crate) struct LastCount {
     pub external_change_count: u64,
     /// Whether no entry has been reclassified against it.
     pub is_reversible: bool,
+    /// Whether the reversal or return of an entry has been reclassified against it. The corrected form of that entry is
+    /// then an unbooked document, whatever the count stated.
+    pub has_retracted_entry: bool,
 }
 
 /// What has set the stock.

@@ -284,6 +284,35 @@ fn reversal_of_a_reclassified_entry_asks_too() {
 }
 
 #[test]
+fn undated_replacement_of_an_entry_that_the_count_has_corrected_asks() {
+    for (request, change) in list_movements() {
+        let (request, later_stock) = (add_time(request, "unknown"), 100_200u64.strict_add_signed(change));
+        for correction in [create_reverse(0), json!({"kind": "return", "waybill": 0})] {
+            let mut valley = Valley::new();
+            valley.apply_request(1, create_transfer(500, 0));
+            valley.apply_request(0, create_transfer(900, 2));
+            valley.apply_request(0, create_count(100_200));
+            valley.apply_request(0, valley.add_answer(0, correction, "counted_reversal", 0));
+            assert_eq!(valley.list_answered_stocks(0, &request, "counted_goods"), [100_200, later_stock]);
+            assert_eq!(valley.compute_stock(0, add_time(request.clone(), "now")), later_stock);
+            valley.apply_request(0, create_count(100_200));
+            assert_eq!(valley.compute_stock(0, request.clone()), later_stock);
+        }
+    }
+}
+
+#[test]
+fn undated_entry_does_not_ask_after_a_reversal_that_changed_the_stock_or_undid_a_count() {
+    let mut valley = Valley::new();
+    let receipt = valley.apply_request(0, create_movement(900));
+    let replaced_count = valley.apply_request(0, create_count(10_900));
+    valley.apply_request(0, create_count(100_900));
+    valley.apply_request(0, create_reverse(replaced_count));
+    valley.apply_request(0, valley.add_answer(0, create_reverse(receipt), "counted_reversal", 1));
+    assert_eq!(valley.compute_stock(0, create_movement(900)), 100_900);
+}
+
+#[test]
 fn counts_of_other_lots_evict_no_evidence() {
     let mut valley = Valley::new();
     let receipts = ["A", "B"].map(|lot| valley.apply_request(0, create_lot_receive(lot, Some("2029-01-01"))));
