@@ -47,7 +47,8 @@ impl ConnectionArguments {
         })
     }
 
-    fn create_client(&self) -> anyhow::Result<Client> {
+    /// Returns a client whose history lasts only for this process.
+    pub fn create_client(&self) -> anyhow::Result<Client> {
         let token = self.token.as_deref().context("no API token: pass --token or set SLOTLEDGER_TOKEN")?;
         let client = Client::new(&self.url, token)?;
         let Some(path) = &self.ca_certificate else { return Ok(client) };

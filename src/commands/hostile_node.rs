@@ -11,7 +11,7 @@ use slotledger_node::{Server, wait_for_signal};
 #[group(skip)]
 pub struct Arguments {
     #[command(flatten)]
-    node: super::node::Arguments,
+    node: super::node::NodeArguments,
     /// The JSON file that names the node's current fault
     #[arg(long = "fault", value_name = "FILE")]
     assignment_path: PathBuf,

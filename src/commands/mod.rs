@@ -21,6 +21,7 @@ mod medium;
 mod messages;
 mod node;
 mod offline_counter;
+mod release;
 mod report;
 mod restore;
 mod resupply;
@@ -74,6 +75,7 @@ pub enum Command {
     Verify(verify::Arguments),
     Restore(restore::Arguments),
     Admin(admin::Arguments),
+    Release(release::Arguments),
     #[cfg(feature = "simulation")]
     Scenario(scenario::Arguments),
     Completions(completions::Arguments),
@@ -113,6 +115,7 @@ impl Command {
             Self::Verify(arguments) => verify::run(arguments),
             Self::Restore(arguments) => restore::run(arguments),
             Self::Admin(arguments) => admin::run(arguments),
+            Self::Release(arguments) => release::run(arguments),
             #[cfg(feature = "simulation")]
             Self::Scenario(arguments) => scenario::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),

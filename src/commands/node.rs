@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
 use slotledger_medium::UdpConnector;
-use slotledger_node::{Config, configure_allocator};
+use slotledger_node::{Config, check_files, configure_allocator};
 use slotledger_radio::RadioConnector;
 use slotledger_sx1262::Sx1262Connector;
 use tracing::Level;
@@ -16,6 +16,15 @@ const LOG_BUFFER_LINES: usize = 4096;
 /// Run one depot's node until SIGTERM or Ctrl-C
 #[derive(clap::Args)]
 pub struct Arguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// Only check the configuration and the files that it names, without the data directory or the radio
+    #[arg(long)]
+    check: bool,
+}
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
     /// The node's TOML configuration file
     #[arg(long = "config", value_name = "FILE")]
     config_path: PathBuf,
@@ -33,7 +42,7 @@ pub struct Arguments {
     absent_depots: Vec<NodeIndex>,
 }
 
-impl Arguments {
+impl NodeArguments {
     /// Dropping the guard flushes the log.
     pub fn load_config_and_start_log(&self) -> anyhow::Result<(Config, WorkerGuard)> {
         // The log has a thread, which would get a heap of its own.
@@ -60,7 +69,10 @@ pub fn create_medium_connector(config: &Config) -> Option<UdpConnector> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let (config, _log_guard) = arguments.load_config_and_start_log()?;
+    let (config, _log_guard) = arguments.node.load_config_and_start_log()?;
+    if arguments.check {
+        return Ok(check_files(&config)?);
+    }
     let medium = create_medium_connector(&config).map(|medium| Box::new(medium) as Box<dyn RadioConnector>);
     let connector = match config.sx1262.clone() {
         Some(sx1262) => Box::new(Sx1262Connector::new(sx1262, config.radio, medium)),

@@ -27,9 +27,14 @@ pub enum FeedPosition {
 impl Client {
     /// Returns the node's status. A node always answers this, and sets `stale` below the highest height seen.
     pub fn get_status(&self) -> Result<NodeStatus, ClientError> {
-        let status: NodeStatus = self.parse_reply(self.send_read("/v1/status", &[], 0)?, 0)?;
+        let status: NodeStatus = self.read_status()?;
         self.depot.get_or_init(|| status.depot);
         Ok(status)
+    }
+
+    /// Like [`Client::get_status`], for a type with only the fields that the caller needs.
+    pub fn read_status<T: DeserializeOwned>(&self) -> Result<T, ClientError> {
+        self.parse_reply(self.send_read("/v1/status", &[], 0)?, 0)
     }
 
     /// Returns the measured radio links, in every state of the node.
@@ -137,6 +142,11 @@ impl Client {
 
     /// Returns the officers, the next nonce and the latest operations.
     pub fn get_admin_view(&self) -> Result<AtHeight<AdminView>, ClientError> {
+        self.read_admin_view()
+    }
+
+    /// Like [`Client::get_admin_view`], for a type with only the fields that the caller needs.
+    pub fn read_admin_view<T: DeserializeOwned>(&self) -> Result<T, ClientError> {
         self.read("/v1/admin", &[])
     }
 

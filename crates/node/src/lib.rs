@@ -44,7 +44,7 @@ pub use error::NodeError;
 pub use frame_interceptor::{FrameInterceptor, NullInterceptor};
 pub use offline_record::OfflineRecordError;
 pub use restore::{Loss, RestoreError, RestoreSummary, restore, restore_with_loss};
-pub use runtime::{Server, configure_allocator, run, wait_for_signal};
+pub use runtime::{Server, check_files, configure_allocator, run, wait_for_signal};
 pub use slotledger_core_api::TrustedCommittee;
 pub use slotledger_http_api::{Role, decode_history};
 pub use storage::{StorageError, StorageFault};

@@ -267,11 +267,23 @@ impl VoteFiles {
 /// Fails unless the vote record of `config` can be told from a copy after a power cut.
 pub(crate) fn check_record_file_system(config: &Config) -> Result<(), VoteRecordError> {
     let path = get_record_path(&config.secret_key_file);
-    let defect = run_with_record(&path, |file| {
+    run_with_record(&path, |_| Ok(()))?;
+    check_file_system(config, path)
+}
+
+/// Like [`check_record_file_system`], but creates no record. Without one, the key's file stands for it.
+pub(crate) fn inspect_record_file_system(config: &Config) -> Result<(), VoteRecordError> {
+    let path = get_record_path(&config.secret_key_file);
+    check_file_system(config, if path.exists() { path } else { config.secret_key_file.clone() })
+}
+
+fn check_file_system(config: &Config, path: PathBuf) -> Result<(), VoteRecordError> {
+    let defect = File::open(&path).and_then(|file| {
         let data = path::absolute(&config.data_dir)?.ancestors().find_map(|it| FileSystem::read(it, None).ok());
-        let record = FileSystem::read(&path.canonicalize()?.with_file_name(""), Some(file))?;
-        Ok(FileId::read(file)?.find_defect(record, data.unwrap_or_default()))
-    })?;
+        let record = FileSystem::read(&path.canonicalize()?.with_file_name(""), Some(&file))?;
+        Ok(FileId::read(&file)?.find_defect(record, data.unwrap_or_default()))
+    });
+    let defect = defect.map_err(|cause| VoteRecordError::Record { path: path.clone(), cause })?;
     defect.map_or(Ok(()), |defect| Err(VoteRecordError::FileSystem { path, defect }))
 }
 

@@ -14,7 +14,7 @@ use super::error::StorageFault;
 use super::files::{DATABASE_FILE, sync_directory};
 use super::migrations::{FORMAT_VERSION, VERSION_1_SCHEMA, migrate_database};
 use super::transaction::insert_committee;
-use super::wal;
+use super::{vfs, wal};
 
 /// Marks the database file as this program's: "SLDG".
 const APPLICATION_ID: u32 = 0x534c_4447;
@@ -26,7 +26,7 @@ pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeInde
     check_counters(directory)?;
     wal::check_frames(directory)?;
     wal::rewrite_log(directory)?;
-    let mut connection = Connection::open(directory.join(DATABASE_FILE))?;
+    let mut connection = vfs::open_connection(&directory.join(DATABASE_FILE))?;
     // After a failed sync, that checkpoint would skip the pages that the kernel dropped, and then delete the log.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     // A large sort needs a temporary file, and no other directory need be writable. The setting is the whole process's.

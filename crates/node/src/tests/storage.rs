@@ -132,7 +132,7 @@ fn vote_adds_less_than_one_disk_block_to_the_log_and_syncs_no_metadata() {
     let (log_bytes, fsync_count) = (get_log_bytes(), get_fsync_count());
     write_vote(2);
     assert!((400..4096).contains(&(get_log_bytes() - log_bytes)));
-    assert!(fsync_count > 0 && get_fsync_count() == fsync_count, "SQLite lacks the flag of .cargo/config.toml");
+    assert!(fsync_count > 0 && get_fsync_count() == fsync_count, "the commit has called fsync instead of fdatasync");
 }
 
 #[test]
