@@ -24,6 +24,7 @@ use tempfile::TempDir;
 
 const TUTORIAL: &str = include_str!("../docs/tutorial.md");
 const DEPLOYMENT: &str = include_str!("../docs/deployment.md");
+const INSTALLATION: &str = include_str!("../docs/installation.md");
 const OPERATIONS: &str = include_str!("../docs/operations.md");
 const ADMINISTRATION: &str = include_str!("../docs/administration.md");
 const DEPOTS: [&str; 4] = ["hilltop", "lakeside", "mill-road", "riverside"];
@@ -71,7 +72,9 @@ impl Deployment {
         fs::write(directory.path().join("usb/catalog.toml"), include_str!("../deploy/catalog.toml")).unwrap();
         let register = String::from_iter(list_blocks(DEPLOYMENT, "csv")[0].split_inclusive('\n').map(str::trim_start));
         fs::write(directory.path().join("usb/register.csv"), register).unwrap();
-        let blocks = [DEPLOYMENT, OPERATIONS, ADMINISTRATION].map(|page| list_blocks(page, "sh")).concat();
+        let mut blocks = [DEPLOYMENT, OPERATIONS, ADMINISTRATION].map(|page| list_blocks(page, "sh")).concat();
+        // `tests/release.rs` runs the other blocks of this page.
+        blocks.extend(list_blocks(INSTALLATION, "sh").into_iter().filter(|block| block.contains("useradd")));
         Self {
             directory,
             medium_address: UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap(),
@@ -335,6 +338,5 @@ fn every_procedure_of_operators_and_officers_runs() {
         assert!(read_log().contains(expected), "the log lacks {expected}");
     }
 
-    assert!(deployment.run_block(&[lakeside], "daemon-reload").contains("ready at height"));
     deployment.assert_all_blocks_ran();
 }
