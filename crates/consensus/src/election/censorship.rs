@@ -1,7 +1,7 @@
 //! Proves that the coordinators censor a depot, by evidence that liars cannot make (rules O5 and O6).
 //!
 //! A liar can hide its signed batch from the coordinators, but not the copies that honest owners forward. Any honest
-//! coordinator commits such a batch. One that stays uncommitted therefore shows that none of them leads.
+//! coordinator commits such a batch while a quorum runs. One that stays uncommitted therefore shows that none of them leads.
 
 use std::collections::BTreeMap;
 
@@ -57,14 +57,32 @@ impl CensorshipMonitor {
         self.forwarded.take_if(|(depot, _)| !self.batches.contains_key(depot));
     }
 
+    /// Returns the uncommitted batches. A leader proposes them, whoever led when they were sent.
+    pub fn list_offers(&self) -> impl Iterator<Item = &OfferedBatch> {
+        self.batches.values().map(|batch| &batch.offer)
+    }
+
     /// Returns the batch to forward in `slot`. The choice among the older ones is random, so that hostile coordinators
     /// cannot escape by committing only the oldest.
-    pub fn select_batch(&self, slot: Slot, rng: &mut impl Rng) -> Option<(NodeIndex, UnscheduledBatch)> {
-        if self.forwarded.is_some() || slot < self.next_forward_slot {
+    ///
+    /// Liars can sign batches faster than owners forward them at the limited rate. So if the node `may_repeat`, that limit
+    /// does not apply to a batch that `is_unproposed` after a third of its time to the proof.
+    pub fn select_batch(
+        &self,
+        slot: Slot,
+        may_repeat: bool,
+        is_unproposed: impl Fn(&OfferedBatch) -> bool,
+        timing: &Timing,
+        rng: &mut impl Rng,
+    ) -> Option<(NodeIndex, UnscheduledBatch)> {
+        let is_limited = self.forwarded.is_some() || slot < self.next_forward_slot;
+        if is_limited && !may_repeat {
             return None;
         }
-        let max_age_slots = slot.checked_sub(self.batches.values().map(|batch| batch.due_slot).min()?)?;
-        let old_batches = self.batches.iter().filter(|(_, batch)| batch.due_slot <= slot - max_age_slots / 2);
+        let batches = self.batches.iter().filter(|(_, batch)| !is_limited || is_unproposed(&batch.offer));
+        let max_age_slots = slot.checked_sub(batches.clone().map(|(_, batch)| batch.due_slot).min()?)?;
+        let min_age_slots = (max_age_slots / 2).max(if is_limited { timing.get_censorship_slots() / 3 } else { 0 });
+        let old_batches = batches.filter(|(_, batch)| batch.due_slot + min_age_slots <= slot);
         old_batches.choose(rng).map(|(&depot, batch)| (depot, batch.encoded.clone()))
     }
 
@@ -72,8 +90,14 @@ impl CensorshipMonitor {
     pub fn record_forward(&mut self, depot: NodeIndex, slot: Slot, timing: &Timing) {
         let Some(batch) = self.batches.get(&depot) else { return };
         let proof_slot = (batch.due_slot + timing.get_censorship_slots()).max(slot + timing.get_short_term_slots());
-        self.forwarded = Some((depot, proof_slot));
+        self.forwarded.get_or_insert((depot, proof_slot));
         self.next_forward_slot = slot + FORWARD_INTERVAL_ROTATIONS * timing.node_count() as Slot;
+    }
+
+    /// Leaves one slot out of every batch's age, since no leader could have committed it in that slot.
+    pub fn postpone_batches(&mut self) {
+        self.batches.values_mut().for_each(|batch| batch.due_slot += 1);
+        self.forwarded.iter_mut().for_each(|(_, proof_slot)| *proof_slot += 1);
     }
 
     /// Suspends the coordinators if the forwarded batch is overdue in `slot`. The caller must have the latest block.

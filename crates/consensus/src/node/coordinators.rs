@@ -38,9 +38,23 @@ impl Node {
             self.grid.censorship = CensorshipMonitor::default();
         }
         self.grid.censorship.retain_batches(|offer| roster.is_active() && offer.continues(self.chain.ledger()));
-        if is_current {
+        if self.grid.censorship.list_offers().next().is_some() && !self.is_quorum_running(slot) {
+            self.grid.censorship.postpone_batches();
+        } else if is_current {
             self.grid.censorship.review_batch(slot, &self.timing);
         }
+    }
+
+    /// Returns whether a quorum has signed a certificate lately, or has transmitted since the ledger stalled.
+    fn is_quorum_running(&self, slot: Slot) -> bool {
+        let stall_slots = self.count_stall_slots(self.now);
+        if stall_slots <= 0 {
+            return true;
+        }
+        let (committee, min_slot) = (self.chain.ledger().committee(), slot.saturating_sub(stall_slots as Slot));
+        let mut nodes = self.grid.peers.filter_nodes(committee.members(), |peer| peer.link.heard_slot() >= Some(min_slot));
+        nodes.insert(self.signer.index);
+        nodes.len() >= committee.quorum()
     }
 
     /// Verifies the overheard `batch` of `depot`, to forward it from `due_slot` on unless it commits (rule O5).
@@ -59,7 +73,10 @@ impl Node {
 
     /// Returns the batch that this node forwards in its owner window in `slot`. A laggard's batches may have committed.
     pub(super) fn build_forwarded_batch(&mut self, slot: Slot) -> Option<Frame> {
-        let (depot, batch) = self.grid.censorship.select_batch(slot, &mut self.rng)?;
+        let (may_repeat, latest) = (self.get_own_unscheduled_batch(false).is_none(), self.chain.view().get_tip_ledger());
+        let is_unproposed = |offer: &OfferedBatch| offer.continues(latest);
+        let (depot, batch) =
+            self.grid.censorship.select_batch(slot, may_repeat, is_unproposed, &self.timing, &mut self.rng)?;
         let window = self.schedule().and_then(|schedule| schedule.find_window(GridTime::of_slot(slot), 0));
         let is_voter = window.is_some_and(|window| window.duty == Duty::Vote);
         (!is_voter && !self.is_lagging()).then_some(Frame::ForwardedBatch(depot, batch))

@@ -87,8 +87,13 @@ impl Node {
 
     /// Returns whether the next certificate is overdue.
     pub(in crate::node) fn is_stalled(&self, now: LocalTime) -> bool {
+        self.count_stall_slots(now) > 0
+    }
+
+    /// Returns for how long the ledger has been stalled, which is negative while it runs.
+    pub(in crate::node) fn count_stall_slots(&self, now: LocalTime) -> i64 {
         let timeout_slots = self.timing.get_max_lease_slots() + self.timing.get_entry_timeout_slots();
-        self.count_uncertified_slots(now) > timeout_slots.into()
+        self.count_uncertified_slots(now) - i64::from(timeout_slots)
     }
 
     /// A node that has just booted expects a certificate only once it has a grid.
