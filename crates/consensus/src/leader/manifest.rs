@@ -25,8 +25,13 @@ const CODED_MARGIN_DEVIATIONS: f32 = 4.5;
 
 impl Leader {
     /// Returns whether the nodes are likely to overhear true chunks, and to lose them independently.
+    ///
+    /// One wrong chunk makes the poll take twice as long. After a failed term, that would outlast a new leader's short
+    /// lease while entries are nearly late, so such a leader needs recent evidence that the chunks are true.
     pub(super) fn relies_on_chunks(&self, context: &Context) -> bool {
         self.reach.is_clean(context)
+            && (!context.leadership.is_recovering(context.start.slot())
+                || context.peers.channel().has_manifest_worked(context.start))
             && context.peers.suspects().is_empty()
             && context.peers.channel().allows_manifest(context.start)
             && context.find_remote_nodes().is_empty()

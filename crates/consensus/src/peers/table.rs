@@ -472,6 +472,9 @@ impl Peers {
             matches!(progress, Some(Progress::Incomplete(count)) if 3 * usize::from(count) > symbol_count)
         };
         let failure_count = (0..self.peers.len() as NodeIndex).filter(lacks_chunks).count();
+        if failure_count <= MAX_UNLUCKY_NODE_COUNT {
+            self.channel.record_manifest_success(end);
+        }
         // Wrong parity is the likelier cause, and manifests work without parity.
         match has_parity && failure_count > MAX_UNLUCKY_NODE_COUNT {
             true => self.channel.record_parity_failure(end),

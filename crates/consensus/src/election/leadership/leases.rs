@@ -52,6 +52,11 @@ impl Leadership {
         self.tenure().is_some_and(|tenure| slot > tenure.start + self.timing.get_short_term_slots())
     }
 
+    /// Returns whether the current term is not yet established in `slot`, and follows one that has failed or was contested.
+    pub fn is_recovering(&self, slot: Slot) -> bool {
+        !self.follows_clean_release && !self.is_established(slot)
+    }
+
     /// Returns the highest pace that the current leader may state in `slot`. A new one can add only one step.
     pub fn get_max_pace(&self, slot: Slot) -> Pace {
         self.get_max_pace_from(Pace::new(u16::MAX, &self.timing), slot)

@@ -44,6 +44,8 @@ pub struct Leadership {
     vacancy: Option<Vacancy>,
     /// The cause of the vacancy before the current term.
     previous_cause: Option<VacancyCause>,
+    /// Whether the term before the current one was released without a complaint.
+    follows_clean_release: bool,
     bids: Bids,
     /// The time of the latest frame in lent time, other than a bid.
     frame_time: GridTime,
@@ -83,6 +85,7 @@ impl Leadership {
                 reserved_slots: 0,
             }),
             previous_cause: None,
+            follows_clean_release: false,
             bids: Bids::default(),
             frame_time: now,
             traffic: Traffic::new(now),
@@ -170,6 +173,7 @@ impl Leadership {
     /// Starts to follow `tenure`.
     pub fn start_term(&mut self, tenure: Lease, now: GridTime) {
         self.previous_cause = self.get_vacancy(now.slot() + 1).map(|vacancy| vacancy.cause);
+        self.follows_clean_release = self.previous_cause == Some(VacancyCause::Release) && !self.is_contested();
         self.fallback.record_term(tenure.leader, tenure.start);
         self.roster.record_tenure(&tenure);
         let had_starved_depots = self.term.is_some_and(|term| term.has_starved_depots);
