@@ -111,6 +111,15 @@ fn election_follows_the_last_crash_and_a_returning_coordinator_takes_over() {
     assert_eq!(list_leaders(&mut simulation, 330..400), [2; 70]);
 }
 
+#[test]
+fn coordinators_keep_their_turns_after_three_minutes_without_a_quorum() {
+    let outage = create_fault(FaultKind::Crash, &Vec::from_iter(10..25), 60, 240);
+    let scenario = create_coordinated_scenario(vec![outage], 480);
+    let mut simulation = Simulation::new(&scenario, &create_settings(1)).unwrap();
+    let leaders = list_leaders(&mut simulation, 330..360);
+    assert!(leaders.iter().all(|leader| COORDINATORS.contains(leader)), "{leaders:?}");
+}
+
 /// Plays an attack that includes coordinator 0. Returns the leaders of its terms, and each coordinator's number of honest
 /// nodes that suspect it at the end.
 fn play_hostile_coordinator(seed: u64) -> (Vec<NodeIndex>, Vec<usize>) {

@@ -14,12 +14,10 @@ const SEED: u64 = 1;
 
 /// The templates of which some seeds miss the deadline. Each has an expected failure, and two limits on its median run:
 /// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
-const LATE_LIMITS: [(&str, f64, f64); 17] = [
+const LATE_LIMITS: [(&str, f64, f64); 15] = [
     ("babble_aimed", 2.0, 70.0),
     ("babble_periodic", 10.0, 180.0),
     ("common_loss", 0.0, DEADLINE_S),
-    ("coordinated_dense_bursts", 8.0, 120.0),
-    ("coordinated_false_appeals", 12.0, 120.0),
     ("coordinator_hostile", 0.5, 60.0),
     ("counter_mixed", 2.0, 80.0),
     ("covert", 12.0, 120.0),
@@ -147,18 +145,6 @@ fn mixed_meets_the_deadline() {
 #[should_panic(expected = "known bug: late entries under attack")]
 fn withhold_meets_the_deadline() {
     check_deadline("withhold", 17..=28, "late entries under attack");
-}
-
-#[test]
-#[should_panic(expected = "known bug: jammed coordinators")]
-fn coordinated_dense_bursts_meets_the_deadline() {
-    check_deadline("coordinated_dense_bursts", 1..=12, "jammed coordinators");
-}
-
-#[test]
-#[should_panic(expected = "known bug: jammed coordinators")]
-fn coordinated_false_appeals_meets_the_deadline() {
-    check_deadline("coordinated_false_appeals", 1..=12, "jammed coordinators");
 }
 
 #[test]

@@ -119,7 +119,7 @@ mod tests {
 
     use super::*;
 
-    fn create_monitor(due_slots: &[Slot]) -> (CensorshipMonitor, Timing, ChaCha8Rng) {
+    fn create_monitor(due_slots: &[Slot]) -> (CensorshipMonitor, Timing) {
         let mut monitor = CensorshipMonitor::default();
         for (depot, &due_slot) in (0..).zip(due_slots) {
             let offer =
@@ -127,12 +127,25 @@ mod tests {
             let encoded = UnscheduledBatch { sequence: 0, signature: Signature([1; _]), rows: Vec::new() };
             monitor.add_batch(OverheardBatch { offer, encoded, due_slot });
         }
-        (monitor, Timing::new(RadioParameters::DEFAULT, 150), ChaCha8Rng::seed_from_u64(1))
+        (monitor, Timing::new(RadioParameters::DEFAULT, 150))
+    }
+
+    /// Returns the depots whose batches a node forwards in 40 attempts in `slot`, if those of `proposed_depots` are in a block.
+    fn list_selected_depots(
+        monitor: &CensorshipMonitor,
+        slot: Slot,
+        may_repeat: bool,
+        proposed_depots: &[NodeIndex],
+    ) -> Vec<NodeIndex> {
+        let (timing, mut rng) = (Timing::new(RadioParameters::DEFAULT, 150), ChaCha8Rng::seed_from_u64(1));
+        let is_unproposed = |offer: &OfferedBatch| !proposed_depots.contains(&offer.batch.depot);
+        let batches = (0..40).filter_map(|_| monitor.select_batch(slot, may_repeat, is_unproposed, &timing, &mut rng));
+        Vec::from_iter(std::collections::BTreeSet::from_iter(batches.map(|(depot, _)| depot)))
     }
 
     #[test]
     fn batch_proves_censorship_only_after_this_node_has_forwarded_it() {
-        let (mut monitor, timing, _) = create_monitor(&[100]);
+        let (mut monitor, timing) = create_monitor(&[100]);
         monitor.review_batch(5_000, &timing);
         monitor.record_forward(0, 5_000, &timing);
         monitor.review_batch(5_215, &timing);
@@ -143,20 +156,41 @@ mod tests {
 
     #[test]
     fn committed_batch_proves_nothing_and_the_next_forward_waits_for_three_rotations() {
-        let (mut monitor, timing, mut rng) = create_monitor(&[100, 100]);
+        let (mut monitor, timing) = create_monitor(&[100, 100]);
         monitor.record_forward(0, 100, &timing);
         monitor.retain_batches(|offer| offer.batch.depot != 0);
-        assert_eq!([549, 550].map(|slot| monitor.select_batch(slot, &mut rng).is_some()), [false, true]);
+        assert_eq!([549, 550].map(|slot| list_selected_depots(&monitor, slot, false, &[])), [vec![], vec![1]]);
         monitor.review_batch(5_000, &timing);
         assert!(!monitor.is_suspended(5_000));
     }
 
     #[test]
     fn only_the_older_due_batches_are_forwarded() {
-        let (monitor, _, mut rng) = create_monitor(&[100, 140, 160, 300]);
-        assert_eq!(monitor.select_batch(99, &mut rng), None);
-        let depots =
-            std::collections::BTreeSet::from_iter((0..40).map(|_| monitor.select_batch(200, &mut rng).unwrap().0));
-        assert_eq!(Vec::from_iter(depots), [0, 1]);
+        let (monitor, _) = create_monitor(&[100, 140, 160, 300]);
+        assert_eq!([99, 200].map(|slot| list_selected_depots(&monitor, slot, true, &[])), [vec![], vec![0, 1]]);
+    }
+
+    #[test]
+    fn old_batch_is_forwarded_in_every_window_until_a_block_has_it() {
+        let (mut monitor, timing) = create_monitor(&[100, 150]);
+        assert_eq!(list_selected_depots(&monitor, 100, true, &[0]), [0]);
+        monitor.record_forward(0, 100, &timing);
+        assert_eq!([299, 300].map(|slot| list_selected_depots(&monitor, slot, true, &[])), [vec![], vec![0]]);
+        assert_eq!(list_selected_depots(&monitor, 350, true, &[0]), [1]);
+        assert!(list_selected_depots(&monitor, 350, false, &[]).is_empty());
+        monitor.record_forward(1, 650, &timing);
+        monitor.review_batch(700, &timing);
+        assert!(monitor.is_suspended(700));
+    }
+
+    #[test]
+    fn slots_without_a_quorum_do_not_count_toward_the_proof() {
+        let (mut monitor, timing) = create_monitor(&[100]);
+        monitor.record_forward(0, 100, &timing);
+        (0..1_000).for_each(|_| monitor.postpone_batches());
+        monitor.review_batch(1_699, &timing);
+        assert!(!monitor.is_suspended(1_699));
+        monitor.review_batch(1_700, &timing);
+        assert!(monitor.is_suspended(1_700));
     }
 }

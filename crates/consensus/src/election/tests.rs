@@ -58,6 +58,20 @@ fn slow_poll_leaves_time_for_a_round_unless_the_lease_before_it_has_ended() {
 }
 
 #[test]
+fn young_term_is_recovering_unless_a_certified_one_was_released_without_a_complaint() {
+    for (release, is_recovering) in [(None, true), (Some(true), true), (Some(false), false)] {
+        let mut leadership = create_follower();
+        release.into_iter().for_each(|is_contested| leadership.record_release(405, is_contested, false));
+        let trial = Lease { term: 8, leader: 2, start: 510, end: 600, ..LEASE };
+        leadership.start_term(trial, GridTime::of_slot(510));
+        assert_eq!([520, 800].map(|slot| leadership.is_recovering(slot)), [is_recovering, false], "{release:?}");
+        leadership.record_release(515, false, false);
+        leadership.start_term(Lease { term: 9, leader: 3, start: 520, ..trial }, GridTime::of_slot(520));
+        assert!(leadership.is_recovering(530), "{release:?}");
+    }
+}
+
+#[test]
 fn silence_opens_a_vacancy_before_the_lease_ends() {
     assert_eq!(create_follower().get_vacancy(420).map(|vacancy| vacancy.cause), Some(VacancyCause::Silence));
 }

@@ -52,7 +52,8 @@ impl Node {
             return true;
         }
         let (committee, min_slot) = (self.chain.ledger().committee(), slot.saturating_sub(stall_slots as Slot));
-        let mut nodes = self.grid.peers.filter_nodes(committee.members(), |peer| peer.link.heard_slot() >= Some(min_slot));
+        let mut nodes =
+            self.grid.peers.filter_nodes(committee.members(), |peer| peer.link.heard_slot() >= Some(min_slot));
         nodes.insert(self.signer.index);
         nodes.len() >= committee.quorum()
     }
@@ -73,7 +74,8 @@ impl Node {
 
     /// Returns the batch that this node forwards in its owner window in `slot`. A laggard's batches may have committed.
     pub(super) fn build_forwarded_batch(&mut self, slot: Slot) -> Option<Frame> {
-        let (may_repeat, latest) = (self.get_own_unscheduled_batch(false).is_none(), self.chain.view().get_tip_ledger());
+        let (may_repeat, latest) =
+            (self.get_own_unscheduled_batch(false).is_none(), self.chain.view().get_tip_ledger());
         let is_unproposed = |offer: &OfferedBatch| offer.continues(latest);
         let (depot, batch) =
             self.grid.censorship.select_batch(slot, may_repeat, is_unproposed, &self.timing, &mut self.rng)?;

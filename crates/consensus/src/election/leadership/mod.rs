@@ -44,7 +44,7 @@ pub struct Leadership {
     vacancy: Option<Vacancy>,
     /// The cause of the vacancy before the current term.
     previous_cause: Option<VacancyCause>,
-    /// Whether the term before the current one was released without a complaint.
+    /// Whether the term before the current one had a lease, and was released without a complaint.
     follows_clean_release: bool,
     bids: Bids,
     /// The time of the latest frame in lent time, other than a bid.
@@ -173,7 +173,9 @@ impl Leadership {
     /// Starts to follow `tenure`.
     pub fn start_term(&mut self, tenure: Lease, now: GridTime) {
         self.previous_cause = self.get_vacancy(now.slot() + 1).map(|vacancy| vacancy.cause);
-        self.follows_clean_release = self.previous_cause == Some(VacancyCause::Release) && !self.is_contested();
+        self.follows_clean_release = self.previous_cause == Some(VacancyCause::Release)
+            && self.is_certified_before(&tenure)
+            && !self.is_contested();
         self.fallback.record_term(tenure.leader, tenure.start);
         self.roster.record_tenure(&tenure);
         let had_starved_depots = self.term.is_some_and(|term| term.has_starved_depots);
