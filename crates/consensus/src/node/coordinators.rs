@@ -45,7 +45,7 @@ impl Node {
         }
     }
 
-    /// Returns whether a quorum has signed a certificate lately, or has transmitted since the ledger stalled.
+    /// Returns whether a quorum has signed a certificate lately, or has used its owner windows since the ledger stalled.
     fn is_quorum_running(&self, slot: Slot) -> bool {
         let stall_slots = self.count_stall_slots(self.now);
         if stall_slots <= 0 {
@@ -53,7 +53,7 @@ impl Node {
         }
         let (committee, min_slot) = (self.chain.ledger().committee(), slot.saturating_sub(stall_slots as Slot));
         let mut nodes =
-            self.grid.peers.filter_nodes(committee.members(), |peer| peer.link.heard_slot() >= Some(min_slot));
+            self.grid.peers.filter_nodes(committee.members(), |peer| peer.link.owner_slot() >= Some(min_slot));
         nodes.insert(self.signer.index);
         nodes.len() >= committee.quorum()
     }
