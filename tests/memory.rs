@@ -16,7 +16,7 @@ use slotledger_ceremony::NODE_CONFIG_FILE;
 use slotledger_cluster::{Cluster, ClusterDirectory, ClusterOptions};
 use slotledger_core_api::{BlockStore, Checkpoint, Options, Write};
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme, SecretKey};
-use slotledger_ledger::*;
+use slotledger_ledger::{DateReport, Issue, *};
 use slotledger_node::{Config, restore};
 use slotledger_records::archive::ArchiveWriter;
 use slotledger_state_sync::{Downloader, SegmentId, get_segment};
@@ -95,14 +95,14 @@ impl History {
                 |(item, unit): (_, u64)| Line { item, quantity: unit * rng.random_range(1..=5), lot: None };
             let lines = (0..).zip([1, 30, 10, 1]).map(create_line).collect();
             let beneficiary = Beneficiary::Household(REGISTER_INDEX_BASE + index as u64);
-            Entry::Issue { beneficiary, lines }.encode().unwrap()
+            Entry::Issue(Issue { beneficiary, lines }).encode().unwrap()
         };
         let entries = Vec::from_iter(indexes.into_iter().map(create_basket));
         for block_entries in entries.chunks(ISSUES_PER_BLOCK) {
             let chunks = block_entries.chunks(ISSUES_PER_BLOCK.div_ceil(DEPOT_COUNT.into()));
             self.append_block((0..).zip(chunks).map(|(depot, chunk)| Batch { depot, entries: chunk.into() }).collect());
         }
-        let entry = Entry::Calendar { date: self.ledger.date().add_days(1) }.encode().unwrap();
+        let entry = Entry::DateReport(DateReport::Calendar { date: self.ledger.date().add_days(1) }).encode().unwrap();
         self.append_block((0..DEPOT_COUNT).map(|depot| Batch { depot, entries: vec![entry.clone()] }).collect());
     }
 }

@@ -8,7 +8,7 @@ use slotledger_consensus::wire::{
     Frame, HashPrefix, Report, SizeClass, UNSCHEDULED_BATCH_HEADER_BYTES, UnscheduledBatch,
 };
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Batch, EncodedEntry, Entry, Line};
+use slotledger_ledger::{Batch, EncodedEntry, Entry, Line, Receive};
 use slotledger_row_codec::RowModel;
 
 use crate::context::Context;
@@ -16,7 +16,7 @@ use crate::turn::Turn;
 
 /// Returns a receipt of `quantity` of the first item.
 pub fn create_receipt(quantity: u64) -> EncodedEntry {
-    let entry = Entry::Receive { line: Line { item: 0, quantity, lot: None }, expires_on: None };
+    let entry = Entry::Receive(Receive { line: Line { item: 0, quantity, lot: None }, expires_on: None });
     entry.encode().expect("quantity is within the ledger's range")
 }
 

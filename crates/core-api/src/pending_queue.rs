@@ -208,7 +208,7 @@ impl PendingQueue {
             let is_skipped = indexes.next().is_some() && (content.is_system() || client_indexes.next().is_some());
             let is_unbooked = entry.get_offline_tag().is_some() && !ledger.is_offline_entry_booked(depot, entry);
             // Sent again, an entry that was rejected would shift the targets of the withdrawals behind it.
-            let may_be_rejected = !matches!(content, Entry::Issue { .. });
+            let may_be_rejected = !matches!(content, Entry::Issue(_));
             if is_last_sender { is_skipped && (may_be_rejected || !is_unbooked) } else { !is_unbooked }
         })
     }
@@ -234,7 +234,7 @@ impl PendingQueue {
             self.total_bytes -= entry.as_bytes().len();
             return self.entries.pop_front().map(|head| head.ticket);
         }
-        self.is_last_sender &= !matches!(entry.decode(), Entry::Boot { .. });
+        self.is_last_sender &= !matches!(entry.decode(), Entry::Boot(_));
         let (content, tag) = (entry.to_content(), entry.get_offline_tag());
         let may_be_equal = |pending: &EncodedEntry| pending.get_offline_tag() == tag && pending.to_content() == content;
         unknown_tickets.extend(self.remove_entries(may_be_equal));

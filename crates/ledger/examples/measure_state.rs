@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_ledger::{
-    Beneficiary, Block, Entry, Fragment, Genesis, GenesisParameters, Ledger, Line, MAX_FRAGMENT_BYTES,
-    REGISTER_INDEX_BASE, Registration,
+    Beneficiary, Block, DateReport, Entry, Fragment, Genesis, GenesisParameters, Issue, Ledger, Line,
+    MAX_FRAGMENT_BYTES, REGISTER_INDEX_BASE, Registration, Transfer,
 };
 use workload::{HOUSEHOLD_COUNT, Workload, create_block, create_items, create_key};
 
@@ -31,21 +31,21 @@ fn read_resident_mib() -> f64 {
 fn generate_hostile_entry(rng: &mut impl Rng, height: u64) -> (u16, Entry) {
     let create_line = |item, quantity| Line { item, quantity, lot: None };
     let entry = match rng.random_range(0..4) {
-        0 => Entry::Transfer {
+        0 => Entry::Transfer(Transfer {
             line: create_line(rng.random_range(0..44), 1),
             counterparty: rng.random_range(0..DEPOT_COUNT),
-        },
+        }),
         1 => Entry::Admin(Fragment {
             index: (height / 8 % 255) as u8,
             last_index: 255,
             data: vec![0; MAX_FRAGMENT_BYTES],
         }),
-        _ => Entry::Issue {
+        _ => Entry::Issue(Issue {
             beneficiary: Beneficiary::Household(rng.random::<u32>().into()),
             lines: [(0, 60), (1, 9_000), (2, 4_500), (3, 10)]
                 .map(|(item, quantity)| create_line(item, quantity))
                 .into(),
-        },
+        }),
     };
     (rng.random_range(HONEST_COUNT..DEPOT_COUNT), entry)
 }
@@ -81,7 +81,7 @@ fn main() {
     let mut ledger = Ledger::new(&genesis);
     let mut workload =
         Workload::new(if mode == "hostile" { HONEST_COUNT } else { DEPOT_COUNT }, 1).map(|(depot, mut entry)| {
-            if let (Entry::Issue { beneficiary: Beneficiary::Household(card), .. }, "printed") =
+            if let (Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), .. }), "printed") =
                 (&mut entry, mode.as_str())
             {
                 *card += REGISTER_INDEX_BASE;
@@ -93,7 +93,10 @@ fn main() {
     let (mut total_time, mut entry_count, mut applied_count, mut peak_mib) = (Duration::ZERO, 0, 0, 0.0_f64);
     for day in 0..day_count {
         let date = GenesisParameters::DEFAULT_START_DATE.add_days(day);
-        let block = create_block(ledger.height() + 1, (0..DEPOT_COUNT).map(|depot| (depot, Entry::Calendar { date })));
+        let block = create_block(
+            ledger.height() + 1,
+            (0..DEPOT_COUNT).map(|depot| (depot, Entry::DateReport(DateReport::Calendar { date }))),
+        );
         time_block(&mut ledger, &block);
         for _ in 0..BLOCKS_PER_DAY {
             let hostile_entries = (0..hostile_count).map(|_| generate_hostile_entry(&mut rng, ledger.height()));

@@ -1,9 +1,12 @@
 //! Blocks, their headers and their byte form.
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, NodeIndex};
 
-use crate::{Catalog, Date, DecodeError, EncodedEntry, Movement, state::append_value};
+use crate::{
+    Catalog, Date, DecodeError, EncodedEntry, Movement,
+    binary::{append_value, take_value},
+};
 
 const HEADER_DOMAIN: &[u8] = b"slotledger/1/header";
 const ENTRIES_DOMAIN: &[u8] = b"slotledger/1/entries";
@@ -176,21 +179,4 @@ impl Block {
         }
         Ok((Self { height, batches }, bytes))
     }
-}
-
-/// Decodes a canonical postcard value from the start of `bytes` and advances `bytes` past it.
-pub(crate) fn take_value<T: Serialize + DeserializeOwned>(
-    bytes: &mut &[u8],
-    field: &'static str,
-) -> Result<T, DecodeError> {
-    let (value, remainder) = postcard::take_from_bytes(bytes).map_err(|error| match error {
-        postcard::Error::DeserializeUnexpectedEnd => DecodeError::Truncated,
-        _ => DecodeError::OutOfRange(field),
-    })?;
-    // The only non-canonical form that postcard accepts for these values is a padded, and thus longer, integer.
-    if postcard::experimental::serialized_size(&value) != Ok(bytes.len() - remainder.len()) {
-        return Err(DecodeError::NonCanonical);
-    }
-    *bytes = remainder;
-    Ok(value)
 }

@@ -3,9 +3,12 @@
 use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use slotledger_crypto::{Aggregate, Digest, NodeIndex, NodeSet, Scheme, Signature};
+use slotledger_crypto::{Aggregate, Digest, NodeIndex, Scheme};
 
-use crate::{Block, Committee, DecodeError, Entry, block::take_value, state::append_value};
+use crate::{
+    Block, Committee, DecodeError, Entry,
+    binary::{append_value, take_aggregate, take_value, write_aggregate},
+};
 
 const FINALIZE_DOMAIN: &[u8] = b"slotledger/1/finalize";
 const CHAINED_FINALIZE_DOMAIN: &[u8] = b"slotledger/2/finalize";
@@ -234,23 +237,4 @@ impl CertifiedBlock {
             (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
         }
     }
-}
-
-/// Appends the signer bitmap, without trailing zero bytes, and the signature.
-pub(crate) fn write_aggregate(aggregate: &Aggregate, output: &mut Vec<u8>) {
-    let bit_count = aggregate.signers.iter().last().map_or(0, |signer| usize::from(signer) + 1);
-    append_value(&aggregate.signers.to_bitmap(bit_count), output);
-    output.extend(aggregate.signature.0);
-}
-
-/// Decodes the output of [`write_aggregate`] and advances `bytes` past it.
-pub(crate) fn take_aggregate(bytes: &mut &[u8]) -> Result<Aggregate, DecodeError> {
-    let bitmap: Vec<u8> = take_value(bytes, "signers")?;
-    if bitmap.last() == Some(&0) {
-        return Err(DecodeError::NonCanonical);
-    }
-    let signers = NodeSet::from_bitmap(&bitmap).ok_or(DecodeError::OutOfRange("signers"))?;
-    let (signature, remainder) = bytes.split_first_chunk().ok_or(DecodeError::Truncated)?;
-    *bytes = remainder;
-    Ok(Aggregate { signers, signature: Signature(*signature) })
 }

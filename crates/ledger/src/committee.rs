@@ -5,8 +5,6 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, MAX_NODE_COUNT, NodeIndex, NodeSet, PublicKey};
 
-use crate::DepotWeight;
-
 /// The largest airtime weight of a depot.
 pub const MAX_WEIGHT: u16 = 1000;
 /// The weight that marks a *joining* depot. It has the link key and follows the ledger, but is no member yet.
@@ -54,6 +52,17 @@ pub enum CommitteeError {
     /// The list of coordinators is too long, or names a depot twice.
     #[error("the coordinators must be at most {MAX_COORDINATOR_COUNT} distinct depots")]
     InvalidCoordinators,
+}
+
+/// A suspended depot with the weight that it resumes with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DepotWeight {
+    /// The depot.
+    #[schema(value_type = u16)]
+    pub depot: NodeIndex,
+    /// Its share of spare airtime.
+    pub weight: u16,
 }
 
 impl Committee {

@@ -3,8 +3,6 @@
 use serde::{Deserialize, Deserializer, Serializer, de};
 use slotledger_crypto::{PublicKey, Signature};
 
-use crate::EncodedEntry;
-
 /// A value that is a validated byte string.
 pub(crate) trait ByteString: Sized {
     fn to_byte_string(&self) -> Vec<u8>;
@@ -79,16 +77,6 @@ impl ByteString for Signature {
 impl ByteString for PublicKey {
     fn to_byte_string(&self) -> Vec<u8> {
         self.to_bytes().to_vec()
-    }
-
-    fn from_byte_string(bytes: Vec<u8>) -> Result<Self, String> {
-        Self::from_bytes(&bytes).map_err(|error| error.to_string())
-    }
-}
-
-impl ByteString for EncodedEntry {
-    fn to_byte_string(&self) -> Vec<u8> {
-        self.as_bytes().to_vec()
     }
 
     fn from_byte_string(bytes: Vec<u8>) -> Result<Self, String> {

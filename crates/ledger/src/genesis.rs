@@ -13,7 +13,7 @@ use crate::{
     AdminError, Card, Catalog, CatalogError, Committee, CommitteeError, Date, Depot, FIRST_RULE_VERSION, Item,
     JOINING_WEIGHT, LateIssuePolicy, Officers, ProvenKey, RULE_VERSION, Recipient, Register, UtcOffset,
     admin::{check_no_negation, validate_officer_names},
-    state::append_value,
+    binary::append_value,
 };
 
 /// One depot at genesis.

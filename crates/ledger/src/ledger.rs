@@ -10,7 +10,9 @@ use slotledger_crypto::{Digest, LinkKeyEnvelope, NodeIndex, Scheme};
 
 use crate::{
     Block, BlockError, BlockSalt, Catalog, ClosingStock, Committee, Date, EncodedEntry, Execution, Genesis, Header,
-    Outcome, RULE_VERSION, apply_salt, hash_effects,
+    Outcome, RULE_VERSION, apply_salt,
+    execution::BlockResult,
+    hash_effects,
     rules::{self, Executor},
     state::{Coordinators, DepotRecord, NextRegisterIndex, State},
 };
@@ -203,8 +205,7 @@ impl Ledger {
     }
 
     fn compute_execution(&self, block: &Block, unsalted_entries_hash: Digest) -> Execution {
-        let rules::BlockResult { mut state, outcomes, sequences, movements } =
-            self.create_executor().execute_block(block);
+        let BlockResult { mut state, outcomes, sequences, movements } = self.create_executor().execute_block(block);
         let salt = (self.rule_version() > crate::FIRST_RULE_VERSION && !block.batches.is_empty())
             .then(|| BlockSalt::derive(&mut state, &self.header, &unsalted_entries_hash))
             .map(|salt| salt.add_cards(block, self.list_proven_register_indexes(), |number| self.get_card(number)));

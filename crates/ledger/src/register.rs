@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::SerializeSeq};
 
-use crate::{Card, PrintedCard, Registration, state::append_value};
+use crate::{Card, PrintedCard, Registration, binary::append_value};
 
 /// A lookup by index decodes at most this many rows.
 const ROWS_PER_CHUNK: usize = 32;

@@ -13,10 +13,11 @@ use slotledger_crypto::{Digest, NodeIndex};
 
 use crate::{
     Block, Card, EncodedEntry, Header, REGISTER_INDEX_BASE,
+    binary::append_value,
     card::get_register_index,
     compact::ByteString,
     hash_outcomes,
-    state::{Record, SaltSeed, State, append_value},
+    state::{Record, SaltSeed, State},
 };
 
 const SEED_DOMAIN: &[u8] = b"slotledger/2/salt seed";

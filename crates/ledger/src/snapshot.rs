@@ -6,8 +6,8 @@ use slotledger_crypto::Digest;
 
 use crate::{
     DecodeError, Genesis, Header, Ledger,
-    block::take_value,
-    state::{State, Trie, encode_value},
+    binary::{encode_value, take_value},
+    state::{State, Trie},
 };
 
 const FORMAT_VERSION: u8 = 1;

@@ -4,7 +4,7 @@ use slotledger_crypto::NodeIndex;
 
 use crate::{
     EncodedEntry, Entry, FIRST_RULE_VERSION, Ledger,
-    entry::{MAX_SUBMITTER_BYTES, Submitter},
+    fields::{MAX_SUBMITTER_BYTES, Submitter},
     state::SubmitterName,
 };
 

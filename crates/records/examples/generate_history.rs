@@ -16,7 +16,8 @@ use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex};
 use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
-    Beneficiary, CardNumber, Date, Entry, Ledger, Line, LotCode, REGISTER_INDEX_BASE, Registration,
+    Beneficiary, CardNumber, Confirm, Date, Entry, Issue, LateIssue, Ledger, Line, LotCode, REGISTER_INDEX_BASE,
+    Receive, Registration, ReplaceCard, Reverse, Transfer, WriteOff,
 };
 use slotledger_records::archive::MAX_SEGMENT_BLOCKS;
 
@@ -67,27 +68,27 @@ fn draw_entry(rng: &mut impl Rng, ledger: &Ledger, depot: NodeIndex, card: CardN
     let line = Line { item: rng.random_range(ITEMS), quantity: rng.random_range(1..=10), lot: None };
     let (beneficiary, date) = (Beneficiary::Household(card), ledger.date());
     match rng.random_range(0..100) {
-        0..2 => Entry::Receive { line: Line { quantity: line.quantity * 50, ..line }, expires_on: None },
-        2 => Entry::Transfer { line, counterparty: (depot + 1) % DEPOT_COUNT },
+        0..2 => Entry::Receive(Receive { line: Line { quantity: line.quantity * 50, ..line }, expires_on: None }),
+        2 => Entry::Transfer(Transfer { line, counterparty: (depot + 1) % DEPOT_COUNT }),
         3 => {
             let counterparty = (depot + DEPOT_COUNT - 1) % DEPOT_COUNT;
-            Entry::Confirm { line, counterparty, waybill: None, loss_reason: None }
+            Entry::Confirm(Confirm { line, counterparty, waybill: None, loss_reason: None })
         }
         4 => match rng.random_range(0..100) {
-            0 => Entry::ReplaceCard { old_card: card, new_card: rng.random_range(0..1 << 32).into() },
-            1..10 => Entry::Reverse {
+            0 => Entry::ReplaceCard(ReplaceCard { old_card: card, new_card: rng.random_range(0..1 << 32).into() }),
+            1..10 => Entry::Reverse(Reverse {
                 sequence: ledger.get_next_sequence(depot).saturating_sub(3),
                 reason: None,
                 ignores_later_counts: false,
-            },
-            10..30 => Entry::LateIssue { beneficiary, lines: vec![line], issued_on: date },
-            30..60 => Entry::WriteOff { line, reason: None },
-            _ => Entry::Receive {
+            }),
+            10..30 => Entry::LateIssue(LateIssue { beneficiary, lines: vec![line], issued_on: date }),
+            30..60 => Entry::WriteOff(WriteOff { line, reason: None }),
+            _ => Entry::Receive(Receive {
                 line: Line { item: ITEMS.end, quantity: 70, lot: Some(lot.clone()) },
                 expires_on: Some(Date::from_epoch_days(u16::MAX)),
-            },
+            }),
         },
-        5..10 => Entry::Issue { beneficiary, lines: vec![Line { item: ITEMS.end, ..line }] },
-        _ => Entry::Issue { beneficiary, lines: vec![line] },
+        5..10 => Entry::Issue(Issue { beneficiary, lines: vec![Line { item: ITEMS.end, ..line }] }),
+        _ => Entry::Issue(Issue { beneficiary, lines: vec![line] }),
     }
 }

@@ -7,7 +7,7 @@ use std::io::Cursor;
 use chain::{Chain, create_genesis};
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Beneficiary, Catalog, Category, EncodedEntry, Entry, EntryRequest, Genesis, GenesisParameters, Item, Line,
+    Beneficiary, Catalog, Category, EncodedEntry, Entry, EntryRequest, Genesis, GenesisParameters, Issue, Item, Line,
     Operation, REGISTER_INDEX_BASE, Registration,
 };
 use slotledger_records::archive::Archive;
@@ -71,7 +71,7 @@ fn create_source_with_cards(cards: &[&str]) -> (Genesis, ReceiptSource) {
     let create_issue = |index| {
         let (beneficiary, line) =
             (Beneficiary::Household(REGISTER_INDEX_BASE + index), Line { item: 0, quantity: 1, lot: None });
-        (1, Entry::Issue { beneficiary, lines: vec![line] }.encode().unwrap())
+        (1, Entry::Issue(Issue { beneficiary, lines: vec![line] }).encode().unwrap())
     };
     chain.append_entries((0..=cards.len() as u64).map(create_issue).collect(), true);
     let height = chain.ledger().height();

@@ -10,6 +10,7 @@ mod batching_core;
 mod calendar;
 mod lag;
 mod offline_counter;
+mod offline_state;
 mod queue;
 mod records;
 mod refusal;
@@ -17,11 +18,11 @@ mod replica;
 mod store;
 mod view;
 
-pub use admission::{Admitted, Attempt, Draft, Finding, MAX_OFFLINE_QUEUE_COUNT, RepetitionDraft, Series};
+pub use admission::{Admitted, Attempt, Draft, Finding, RepetitionDraft, Series};
 pub use batch::{ChainStep, DownloadUpdate, WriteBatch};
 pub use batching_core::{Action, BatchingCore};
 pub use calendar::{Calendar, DateAnswer, DateRefusal, DateSource, HostClock, Review};
-pub use offline_counter::{ClosedReason, OfflineState};
+pub use offline_state::{ClosedReason, MAX_OFFLINE_QUEUE_COUNT, OfflineState};
 pub use records::{
     AcceptedAt, Candidate, Gap, Position, RequestHash, RunningTime, Submission, SubmissionContext, SubmissionState,
 };

@@ -1,79 +1,12 @@
 //! Whether this depot's offline counter is open, and when it may be. `docs/offline-counter.md` has the rules.
 
-use slotledger_core_api::{State, Status, SubmissionNumber};
+use slotledger_core_api::{State, Status};
 use slotledger_ledger::{Date, EncodedEntry};
 
 use crate::calendar::HostClock;
+use crate::offline_state::{ClosedReason, OfflineReview};
 use crate::replica::Replica;
 use crate::view::{StaleReason, View};
-
-/// What supervisors have stated about the offline counter. A driver keeps it across restarts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct OfflineState {
-    /// Whether a supervisor has opened the counter since the node last committed.
-    pub is_open: bool,
-    /// Whether the disk may lack entries that this depot has accepted. Devices may then hold handovers that nothing else does.
-    pub awaits_resend: bool,
-}
-
-impl OfflineState {
-    /// Returns the state at a boot from a disk whose highest ticket is `last_ticket`. `record` has the last state and the
-    /// highest ticket that was given out while the depot may have served offline, from a source that outlives that disk.
-    pub fn restore(record: Option<(Self, SubmissionNumber)>, last_ticket: SubmissionNumber) -> Self {
-        match record {
-            Some((state, recorded_ticket)) if recorded_ticket <= last_ticket => state,
-            _ => Self { is_open: false, awaits_resend: true },
-        }
-    }
-}
-
-/// Why the offline counter serves nobody.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ClosedReason {
-    /// The policy is off.
-    #[error("officers have not enabled the offline counter")]
-    Disabled,
-    /// Nobody has opened it.
-    #[error("the offline counter is closed; a supervisor can open it while the node cannot commit")]
-    NotOpened,
-    /// It is not needed.
-    #[error("the node commits entries, so the offline counter stays closed")]
-    Committing,
-    /// See [`OfflineState::awaits_resend`].
-    #[error(
-        "this node's disk or key is new or restored, so it may lack offline handovers; once it has caught up and every \
-         device has resent its entries, a supervisor must state that"
-    )]
-    AwaitsResend,
-    /// The state may lack blocks that the node has voted for.
-    #[error("this node's disk is new or restored, and it has not caught up since")]
-    DiskLost,
-    /// Nothing tells the date.
-    #[error("the depot has no source of the date; sign in on a device, or run `slotledger date set`")]
-    NoDate,
-    /// The depot's date is before this one.
-    #[error("the depot's date is before the ledger's, {0}; correct it")]
-    DateBehind(Date),
-    /// A resent entry has the first date, and would commit under the second, which is the ledger's.
-    #[error("the entry is dated {0}, but the ledger's date is {1}; state today's date at the depots, and resend it")]
-    LedgerBehind(Date, Date),
-    /// Other depots may serve its households after this date.
-    #[error("the node has had no block for so long that the offline counter ended on {0}")]
-    Expired(Date),
-    /// Another process has the key.
-    #[error("another node has started with this depot's key")]
-    Superseded,
-    /// The node's entries could never commit, or not be stored.
-    #[error(transparent)]
-    Stale(StaleReason),
-}
-
-/// The facts of the last review.
-#[derive(Default)]
-pub(crate) struct OfflineReview {
-    is_committing: bool,
-    is_disk_lost: bool,
-}
 
 impl Replica {
     /// Opens the counter, if it could serve at `clock`.

@@ -6,7 +6,7 @@ use slotledger_http_api::Role;
 use slotledger_ledger::{Catalog, EntryKind, MAX_ENTRY_BYTES, OfflineRefusal, Question, Rejection, RequestError};
 
 use crate::calendar::DateRefusal;
-use crate::offline_counter::ClosedReason;
+use crate::offline_state::ClosedReason;
 use crate::records::Submission;
 use crate::view::StaleReason;
 

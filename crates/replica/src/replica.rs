@@ -6,7 +6,7 @@ use slotledger_ledger::{Catalog, EncodedEntry, ItemHistory, RuleAnnouncer};
 
 use crate::calendar::{Calendar, HostClock, LedgerState, PendingEntry, Review};
 use crate::lag::LagMonitor;
-use crate::offline_counter::{OfflineReview, OfflineState};
+use crate::offline_state::{OfflineReview, OfflineState};
 use crate::queue::{NewSubmission, SubmissionQueue};
 use crate::records::Submission;
 use crate::store::Store;

@@ -5,7 +5,9 @@
 use std::{collections::BTreeMap, env, time::Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use slotledger_ledger::{Beneficiary, EncodedEntry, Entry, Line, REGISTER_INDEX_BASE};
+use slotledger_ledger::{
+    Beneficiary, Confirm, EncodedEntry, Entry, Issue, Line, REGISTER_INDEX_BASE, Receive, Transfer, WriteOff,
+};
 use slotledger_row_codec::{RowModel, RowStatistics};
 
 const REGISTER_SIZE: u64 = 200_000;
@@ -23,14 +25,14 @@ fn read_batches(path: &str, interval_ms: u64, has_register: bool) -> Result<Vec<
         let entry = match (kind.as_str(), household, counterparty) {
             ("issue", Some(card), _) => {
                 let card = if has_register { REGISTER_INDEX_BASE + card % REGISTER_SIZE } else { card };
-                Entry::Issue { beneficiary: Beneficiary::Household(card), lines: vec![line] }
+                Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), lines: vec![line] })
             }
-            ("transfer", _, Some(counterparty)) => Entry::Transfer { line, counterparty },
+            ("transfer", _, Some(counterparty)) => Entry::Transfer(Transfer { line, counterparty }),
             ("confirm", _, Some(counterparty)) => {
-                Entry::Confirm { line, counterparty, waybill: None, loss_reason: None }
+                Entry::Confirm(Confirm { line, counterparty, waybill: None, loss_reason: None })
             }
-            ("receive", ..) => Entry::Receive { line, expires_on: None },
-            ("write_off", ..) => Entry::WriteOff { line, reason: None },
+            ("receive", ..) => Entry::Receive(Receive { line, expires_on: None }),
+            ("write_off", ..) => Entry::WriteOff(WriteOff { line, reason: None }),
             _ => bail!("the {kind} row at {time_ms} ms is not supported"),
         };
         batches.entry((time_ms / interval_ms, depot)).or_default().push(entry.encode()?);

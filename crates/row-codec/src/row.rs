@@ -1,6 +1,9 @@
 //! An entry as the flat fields that the codec models.
 
-use slotledger_ledger::{Beneficiary, Date, EncodedEntry, Entry, Line, REGISTER_INDEX_BASE, ReasonCode};
+use slotledger_ledger::{
+    Beneficiary, Confirm, Date, EncodedEntry, Entry, Issue, Line, REGISTER_INDEX_BASE, ReasonCode, Receive, Transfer,
+    WriteOff,
+};
 use strum::VariantArray;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, VariantArray)]
@@ -62,22 +65,24 @@ impl Row {
         };
         let create_raw_row = || Self { raw_bytes: body.to_vec(), ..create_row(Kind::Raw, 0, &[], None) };
         match entry.decode() {
-            Entry::Issue { beneficiary, lines } => match beneficiary {
+            Entry::Issue(Issue { beneficiary, lines }) => match beneficiary {
                 Beneficiary::Household(card @ REGISTER_INDEX_BASE..) => {
                     create_row(Kind::RegisterIssue, card - REGISTER_INDEX_BASE, &lines, None)
                 }
                 Beneficiary::Household(card) => create_row(Kind::CardIssue, card, &lines, None),
                 Beneficiary::Recipient(recipient) => create_row(Kind::RecipientIssue, recipient.into(), &lines, None),
             },
-            Entry::Transfer { line, counterparty } => create_row(Kind::Transfer, counterparty.into(), &[line], None),
-            Entry::Confirm { line, counterparty, waybill, loss_reason } => {
+            Entry::Transfer(Transfer { line, counterparty }) => {
+                create_row(Kind::Transfer, counterparty.into(), &[line], None)
+            }
+            Entry::Confirm(Confirm { line, counterparty, waybill, loss_reason }) => {
                 Self { detail: waybill, ..create_row(Kind::Confirm, counterparty.into(), &[line], loss_reason) }
             }
-            Entry::Receive { line, expires_on } => {
+            Entry::Receive(Receive { line, expires_on }) => {
                 let detail = expires_on.map(|date| date.to_epoch_days().into());
                 Self { detail, ..create_row(Kind::Receive, 0, &[line], None) }
             }
-            Entry::WriteOff { line, reason } => create_row(Kind::WriteOff, 0, &[line], reason),
+            Entry::WriteOff(WriteOff { line, reason }) => create_row(Kind::WriteOff, 0, &[line], reason),
             _ => create_raw_row(),
         }
     }
@@ -97,7 +102,10 @@ impl Row {
     fn build_modelled_entry(&self) -> Option<Entry> {
         let build_line = || self.lines.first()?.to_line();
         let build_issue = |beneficiary| {
-            Some(Entry::Issue { beneficiary, lines: self.lines.iter().map(RowLine::to_line).collect::<Option<_>>()? })
+            Some(Entry::Issue(Issue {
+                beneficiary,
+                lines: self.lines.iter().map(RowLine::to_line).collect::<Option<_>>()?,
+            }))
         };
         let reason = match self.reason.checked_sub(1) {
             Some(index) => Some(*ReasonCode::VARIANTS.get(usize::try_from(index).ok()?)?),
@@ -107,16 +115,23 @@ impl Row {
             Kind::CardIssue => build_issue(Beneficiary::Household(self.party)),
             Kind::RegisterIssue => build_issue(Beneficiary::Household(self.party.checked_add(REGISTER_INDEX_BASE)?)),
             Kind::RecipientIssue => build_issue(Beneficiary::Recipient(self.party.try_into().ok()?)),
-            Kind::Transfer => Some(Entry::Transfer { line: build_line()?, counterparty: self.party.try_into().ok()? }),
+            Kind::Transfer => {
+                Some(Entry::Transfer(Transfer { line: build_line()?, counterparty: self.party.try_into().ok()? }))
+            }
             Kind::Confirm => {
                 let counterparty = self.party.try_into().ok()?;
-                Some(Entry::Confirm { line: build_line()?, counterparty, waybill: self.detail, loss_reason: reason })
+                Some(Entry::Confirm(Confirm {
+                    line: build_line()?,
+                    counterparty,
+                    waybill: self.detail,
+                    loss_reason: reason,
+                }))
             }
             Kind::Receive => {
                 let expires_on = self.detail.map(u16::try_from).transpose().ok()?.map(Date::from_epoch_days);
-                Some(Entry::Receive { line: build_line()?, expires_on })
+                Some(Entry::Receive(Receive { line: build_line()?, expires_on }))
             }
-            Kind::WriteOff => Some(Entry::WriteOff { line: build_line()?, reason }),
+            Kind::WriteOff => Some(Entry::WriteOff(WriteOff { line: build_line()?, reason })),
             Kind::Raw => None,
         }
     }

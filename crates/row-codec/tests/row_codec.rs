@@ -5,7 +5,9 @@ use std::sync::Arc;
 use proptest::{collection::vec, prelude::*};
 use rand::{Rng as _, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use slotledger_ledger::{Beneficiary, EncodedEntry, Entry, Line, MAX_CARD_NUMBER, MAX_QUANTITY, REGISTER_INDEX_BASE};
+use slotledger_ledger::{
+    Beneficiary, Confirm, EncodedEntry, Entry, Issue, Line, MAX_CARD_NUMBER, MAX_QUANTITY, REGISTER_INDEX_BASE,
+};
 use slotledger_row_codec::{
     MAX_ENTRIES_PER_BYTE, MAX_EXPANSION_FACTOR, RowDecodeError, RowModel, RowStatistics, set_model_sharing,
 };
@@ -13,7 +15,7 @@ use slotledger_row_codec::{
 type Batch = Vec<EncodedEntry>;
 
 fn create_issue(card: u64, lines: &[Line]) -> EncodedEntry {
-    Entry::Issue { beneficiary: Beneficiary::Household(card), lines: lines.to_vec() }.encode().unwrap()
+    Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), lines: lines.to_vec() }).encode().unwrap()
 }
 
 /// Returns batches of one or two visits, each with 1 to 5 lines, which `create_entries` turns into entries.
@@ -72,8 +74,7 @@ fn measure_row_bytes(model: &RowModel, batches: &[Batch]) -> f64 {
 fn entries_of_every_kind_round_trip_under_every_model() {
     let batches: Vec<_> = (0..3000).map(|seed| generate_arbitrary_entries(seed, seed as usize % 12)).collect();
     let entries = batches.concat();
-    let has_modelled_kind =
-        |entry: &EncodedEntry| matches!(entry.decode(), Entry::Receive { .. } | Entry::Issue { .. });
+    let has_modelled_kind = |entry: &EncodedEntry| matches!(entry.decode(), Entry::Receive(_) | Entry::Issue(_));
     assert!(entries.iter().any(|entry| entry.has_facts() && has_modelled_kind(entry)));
     let raw_row_bytes = entries.iter().map(|entry| entry.as_bytes().len()).sum::<usize>() as f64 / entries.len() as f64;
     for model in create_models() {
@@ -84,8 +85,12 @@ fn entries_of_every_kind_round_trip_under_every_model() {
 #[test]
 fn extreme_values_round_trip() {
     let line = Line { item: u16::MAX, quantity: MAX_QUANTITY - 1, lot: Some("_".repeat(20).parse().unwrap()) };
-    let confirmation =
-        Entry::Confirm { line: line.clone(), counterparty: u16::MAX, waybill: Some(1 << 60), loss_reason: None };
+    let confirmation = Entry::Confirm(Confirm {
+        line: line.clone(),
+        counterparty: u16::MAX,
+        waybill: Some(1 << 60),
+        loss_reason: None,
+    });
     let lines = [line];
     let batches =
         [vec![create_issue(0, &lines), create_issue(MAX_CARD_NUMBER, &lines), confirmation.encode().unwrap()]];

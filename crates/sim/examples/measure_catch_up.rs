@@ -8,7 +8,7 @@ use std::num::NonZeroU64;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use slotledger_ledger::{Batch, Block, Entry, Ledger};
+use slotledger_ledger::{Batch, Block, DateReport, Entry, Ledger};
 use slotledger_scenario::{
     Fault, FaultKind, FaultNodes, LoadPhase, NodeIndex, SECOND_US, Scenario, TrafficShape, WorkloadRow, create_catalog,
     generate_workload,
@@ -36,7 +36,7 @@ fn generate_block(ledger: &Ledger, rows: &mut Vec<WorkloadRow>) -> Block {
     let mut entries =
         Vec::from_iter(due_rows.map(|row| (row.depot, row.to_request().resolve(ledger.catalog()).unwrap())));
     if block_number == BLOCKS_PER_DAY {
-        let report = Entry::Calendar { date: ledger.date().add_days(1) }.encode().unwrap();
+        let report = Entry::DateReport(DateReport::Calendar { date: ledger.date().add_days(1) }).encode().unwrap();
         entries.extend((0..NODE_COUNT as NodeIndex).map(|depot| (depot, report.clone())));
     }
     entries.sort_by_key(|(depot, _)| *depot);

@@ -5,7 +5,7 @@ mod common;
 use common::{create_fault, create_scenario, create_settings, play_checked};
 use slotledger_consensus::wire::BID_BYTES;
 use slotledger_core_api::CHECKPOINT_INTERVAL_BLOCKS;
-use slotledger_ledger::{Batch, Beneficiary, Block, Entry, Ledger, Line};
+use slotledger_ledger::{Batch, Beneficiary, Block, Entry, Issue, Ledger, Line};
 use slotledger_link::LENT_OVERHEAD_BYTES;
 use slotledger_radio::RadioParameters;
 use slotledger_scenario::*;
@@ -187,9 +187,11 @@ fn leader_that_claims_a_later_height_is_replaced() {
 fn wiped_node_installs_a_checkpoint_despite_garbage() {
     let generate_block = |ledger: &Ledger| {
         let height = ledger.height() + 1;
-        let create_issue = |index: u64| Entry::Issue {
-            beneficiary: Beneficiary::Household((height * 10 + index).pow(3) % 199_999),
-            lines: vec![Line { item: 0, quantity: 1, lot: None }],
+        let create_issue = |index: u64| {
+            Entry::Issue(Issue {
+                beneficiary: Beneficiary::Household((height * 10 + index).pow(3) % 199_999),
+                lines: vec![Line { item: 0, quantity: 1, lot: None }],
+            })
         };
         let entries = (0..10).map(|index| create_issue(index).encode().unwrap());
         let batches = Vec::from_iter((height <= 300).then(|| Batch { depot: 0, entries: entries.collect() }));

@@ -7,7 +7,7 @@ use std::num::NonZeroU64;
 
 use common::{create_fault, create_scenario, create_settings};
 use slotledger_core_api::{CHECKPOINT_INTERVAL_BLOCKS, State};
-use slotledger_ledger::{Batch, Beneficiary, Block, Entry, Ledger, Line};
+use slotledger_ledger::{Batch, Beneficiary, Block, Entry, Issue, Ledger, Line};
 use slotledger_scenario::*;
 use slotledger_sim::{Run, Settings, Simulation};
 
@@ -48,9 +48,11 @@ fn list_installed_heights(run: &Run, node: NodeIndex) -> Vec<u64> {
 /// Issues to 3,000 households, which gives a state of several segments, and then empty blocks.
 fn generate_history_block(ledger: &Ledger) -> Option<Block> {
     let height = ledger.height() + 1;
-    let create_issue = |index: u64| Entry::Issue {
-        beneficiary: Beneficiary::Household((height * 10 + index).pow(3) % 199_999),
-        lines: vec![Line { item: 0, quantity: 1 + index, lot: None }],
+    let create_issue = |index: u64| {
+        Entry::Issue(Issue {
+            beneficiary: Beneficiary::Household((height * 10 + index).pow(3) % 199_999),
+            lines: vec![Line { item: 0, quantity: 1 + index, lot: None }],
+        })
     };
     let entries = (0..10).map(|index| create_issue(index).encode().unwrap());
     let batch = (height <= 300).then(|| Batch { depot: (height % 7) as NodeIndex, entries: entries.collect() });
@@ -224,9 +226,11 @@ fn corrupt_or_forged_stream_is_refused_and_the_genuine_one_completes_the_downloa
 fn idle_leader_serves_a_node_that_restarted_at_once_on_an_empty_disk() {
     let generate_block = |ledger: &Ledger| {
         let height = ledger.height() + 1;
-        let create_issue = |index: u64| Entry::Issue {
-            beneficiary: Beneficiary::Household((height * 400 + index).pow(3) % 199_999),
-            lines: vec![Line { item: 0, quantity: 1 + index, lot: None }],
+        let create_issue = |index: u64| {
+            Entry::Issue(Issue {
+                beneficiary: Beneficiary::Household((height * 400 + index).pow(3) % 199_999),
+                lines: vec![Line { item: 0, quantity: 1 + index, lot: None }],
+            })
         };
         let entries = (0..400).map(|index| create_issue(index).encode().unwrap()).collect();
         (height <= 60).then(|| Block { height, batches: vec![Batch { depot: 0, entries }] })

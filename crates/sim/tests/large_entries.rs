@@ -7,7 +7,7 @@ use common::{create_scenario, create_settings};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use slotledger_ledger::{Beneficiary, Date, Entry, Line};
+use slotledger_ledger::{Beneficiary, Date, Entry, Issue, Line, Receive};
 use slotledger_scenario::*;
 use slotledger_sim::Simulation;
 
@@ -33,7 +33,8 @@ fn count_committed_baskets(is_at_leader: bool, seed: u64) -> u64 {
         simulation.run_until(time_s * SECOND_US);
         for (busy_depot, index) in BUSY_DEPOTS.flat_map(|depot| (0..20).map(move |index| (depot, index))) {
             let line = Line { quantity: rng.random_range(1..1 << 30), ..busy_lines.choose(&mut rng).unwrap().clone() };
-            let entry = Entry::Receive { line, expires_on: Some(Date::from_epoch_days(40_000)) }.encode().unwrap();
+            let entry =
+                Entry::Receive(Receive { line, expires_on: Some(Date::from_epoch_days(40_000)) }).encode().unwrap();
             _ = simulation.submit_entry(busy_depot, format!("receipt-{time_s}-{index}"), entry);
         }
         if time_s == SUBMIT_S {
@@ -42,7 +43,7 @@ fn count_committed_baskets(is_at_leader: bool, seed: u64) -> u64 {
             first_sequence = simulation.get_ledger(depot).unwrap().get_next_sequence(depot);
             for card in 0..10 {
                 let lines = (0..6).map(|_| create_line(&mut rng)).collect();
-                let entry = Entry::Issue { beneficiary: Beneficiary::Household(card), lines }.encode().unwrap();
+                let entry = Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), lines }).encode().unwrap();
                 simulation.submit_entry(depot, format!("basket-{card}"), entry).unwrap();
             }
         }
@@ -63,7 +64,7 @@ fn depots_under_equal_overload_commit_similar_numbers_of_baskets() {
     let scenario = Scenario { node_count: NODE_COUNT.into(), workload: Vec::new(), ..create_scenario(Vec::new()) };
     let mut simulation = Simulation::new(&scenario, &create_settings(1)).unwrap();
     let lines = vec![create_line(&mut ChaCha8Rng::seed_from_u64(1)); 6];
-    let basket = Entry::Issue { beneficiary: Beneficiary::Household(1), lines }.encode().unwrap();
+    let basket = Entry::Issue(Issue { beneficiary: Beneficiary::Household(1), lines }).encode().unwrap();
     for time_s in 30..150 {
         simulation.run_until(time_s * SECOND_US);
         for (depot, index) in (0..NODE_COUNT).flat_map(|depot| (0..8).map(move |index| (depot, index))) {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use common::{create_scenario, create_settings};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use slotledger_ledger::{Beneficiary, Bundle, EncodedEntry, Entry, Ledger, Line, Operation};
+use slotledger_ledger::{Beneficiary, Bundle, EncodedEntry, Entry, Issue, Ledger, Line, Operation};
 use slotledger_scenario::*;
 use slotledger_sim::{Settings, Simulation};
 
@@ -76,7 +76,7 @@ fn measure_waits_us(node_count: u16, hostile_count: u16, window: usize, seed: u6
                     .submit_entry(
                         depot,
                         format!("issue-{time_us}"),
-                        Entry::Issue { beneficiary, lines }.encode().unwrap(),
+                        Entry::Issue(Issue { beneficiary, lines }).encode().unwrap(),
                     )
                     .unwrap();
                 sequences[index] += 1;

@@ -7,7 +7,7 @@ use common::{create_scenario, create_settings};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand_chacha::ChaCha8Rng;
-use slotledger_ledger::{Beneficiary, Card, Entry, HouseholdEntry, Line};
+use slotledger_ledger::{Beneficiary, Card, Entry, HouseholdEntry, Issue, Line};
 use slotledger_scenario::*;
 use slotledger_sim::officers::{Change, Officers};
 use slotledger_sim::{Settings, Simulation};
@@ -59,7 +59,7 @@ fn measure_wait_us(node_count: u16, hostile_count: u16, seed: u64) -> i64 {
         let (name, entry) = if household.is_provisional {
             let item = ledger.catalog().find_item(&household.allowances[0].item).unwrap();
             let lines = vec![Line { item, quantity: 1, lot: None }];
-            ("issue", Entry::Issue { beneficiary: Beneficiary::Household(card), lines })
+            ("issue", Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), lines }))
         } else {
             ("register", Entry::Household(HouseholdEntry::Register { card: card.into(), size: 4 }))
         };

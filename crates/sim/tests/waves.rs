@@ -6,7 +6,7 @@ mod common;
 use common::{create_fault, create_scenario, create_settings};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use slotledger_ledger::{Beneficiary, Entry, Line};
+use slotledger_ledger::{Beneficiary, Entry, Issue, Line};
 use slotledger_scenario::*;
 use slotledger_sim::officers::{Change, Officers};
 use slotledger_sim::{Settings, Simulation};
@@ -75,7 +75,7 @@ fn grow_ledger(waves: &[Wave], faults: Vec<Fault>, duration_s: i64, seed: u64) -
             _ = simulation.submit_entry(
                 depot,
                 format!("{time_s}-{index}"),
-                Entry::Issue { beneficiary, lines }.encode().unwrap(),
+                Entry::Issue(Issue { beneficiary, lines }).encode().unwrap(),
             );
         }
     }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use slotledger_core_api::{BlockStore, Checkpoint, Options, Write};
 use slotledger_crypto::{Aggregate, NodeIndex, Scheme, SecretKey, Signature};
-use slotledger_ledger::*;
+use slotledger_ledger::{Issue, *};
 use slotledger_state_sync::*;
 
 const CHECKPOINT_HEIGHT: u64 = 64;
@@ -49,9 +49,11 @@ fn create_key(index: NodeIndex) -> SecretKey {
 fn create_entries(ledger: &Ledger) -> Vec<EncodedEntry> {
     let (height, view, chain_id) = (ledger.height() + 1, ledger.get_admin_view(), ledger.chain_id());
     if height > CHANGE_COUNT as u64 {
-        let create_issue = |index: u64| Entry::Issue {
-            beneficiary: Beneficiary::Household((height * 100 + index).pow(3) % 199_999_991),
-            lines: vec![Line { item: 0, quantity: 1 + index, lot: None }],
+        let create_issue = |index: u64| {
+            Entry::Issue(Issue {
+                beneficiary: Beneficiary::Household((height * 100 + index).pow(3) % 199_999_991),
+                lines: vec![Line { item: 0, quantity: 1 + index, lot: None }],
+            })
         };
         return (0..100).map(|index| create_issue(index).encode().unwrap()).collect();
     }

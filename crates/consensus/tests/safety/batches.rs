@@ -11,7 +11,7 @@ use slotledger_consensus::timing::Timing;
 use slotledger_consensus::wire::*;
 use slotledger_core_api::{Core, SubmitError};
 use slotledger_crypto::{Aggregate, NodeSet, Signature};
-use slotledger_ledger::{Batch, Bundle, Catalog, EncodedEntry, Entry, Ledger, Line, Operation};
+use slotledger_ledger::{Batch, Bundle, Catalog, EncodedEntry, Entry, Ledger, Line, Operation, Receive};
 use slotledger_radio::RadioParameters;
 use slotledger_row_codec::RowModel;
 
@@ -177,7 +177,7 @@ fn a_depot_requests_room_again_if_the_leader_lacks_the_notarized_block_with_its_
 fn a_depot_accepts_fewer_large_entries_than_small_ones() {
     let create_receipt = |number: u64| {
         let lot = Some(blake3::hash(&number.to_le_bytes()).to_hex()[..20].parse().unwrap());
-        Entry::Receive { line: Line { item: 0, quantity: number, lot }, expires_on: None }.encode().unwrap()
+        Entry::Receive(Receive { line: Line { item: 0, quantity: number, lot }, expires_on: None }).encode().unwrap()
     };
     let count_accepted = |create_entry: fn(u64) -> EncodedEntry| {
         let mut script = Script::new();

@@ -7,7 +7,7 @@ use super::{
     AdminError, Labels, LabelsHash, Operation, Proposal,
     message::{AdminMessage, decode_body},
 };
-use crate::{Catalog, EntryRequest, state::encode_value};
+use crate::{Catalog, EntryRequest, binary::encode_value};
 
 /// The first rule version with [`Bundle`].
 pub const BUNDLE_RULE_VERSION: u32 = 4;

@@ -8,7 +8,7 @@ use slotledger_crypto::{
 };
 
 use super::AdminError;
-use crate::{Committee, entry::is_valid_text};
+use crate::{Committee, fields::is_valid_text};
 
 const MAX_OFFICER_COUNT: usize = 16;
 const MAX_NAME_BYTES: usize = 80;

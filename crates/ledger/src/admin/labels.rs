@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::{Operation, Update};
-use crate::{Catalog, state::encode_value};
+use crate::{Catalog, binary::encode_value};
 
 /// The hash of [`Labels`]. A forger needs a second preimage of the ledger's own.
 pub type LabelsHash = [u8; 16];

@@ -1,16 +1,14 @@
 //! The messages that the fragments of `admin` entries concatenate to.
 
-use slotledger_crypto::{Aggregate, NodeSet};
+use serde::{Deserialize, Serialize};
+use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 
-use super::{AdminError, publication::Approval};
+use super::AdminError;
 use crate::{
     EntryKind, EntryRequest, Fragment, MAX_FRAGMENT_BYTES, Operation,
-    certificate::{take_aggregate, write_aggregate},
-    state::encode_value,
+    binary::{encode_value, take_aggregate, write_aggregate},
 };
 
-/// The largest encoded message.
-pub const MAX_OPERATION_BYTES: usize = 256 * MAX_FRAGMENT_BYTES;
 /// A fragment of this size fits in its depot's own slot, so coordinators that leave it out are proven to censor.
 const OWNER_WINDOW_FRAGMENT_BYTES: usize = 14;
 
@@ -45,6 +43,17 @@ pub(crate) enum AdminMessage<'a> {
     },
     /// The members and joining depots that the submitting depot finds ready. Its node generates it.
     Readiness(NodeSet),
+}
+
+/// One officer's signature on a [`Publication`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Approval {
+    pub publisher: NodeIndex,
+    #[serde(with = "postcard::fixint::be")]
+    pub tag: u64,
+    pub officer: NodeIndex,
+    #[serde(with = "crate::compact")]
+    pub signature: Signature,
 }
 
 impl Fragment {

@@ -7,12 +7,13 @@ mod bundle;
 mod description;
 mod keys;
 mod labels;
-mod log;
 mod message;
 mod operation;
+mod policies;
 mod proposal;
 mod publication;
 mod update;
+mod update_resolution;
 
 use serde::{Deserialize, Serialize};
 
@@ -20,19 +21,22 @@ pub use self::{
     bundle::{BUNDLE_RULE_VERSION, Bundle, MAX_BUNDLE_OPERATIONS},
     keys::{LinkKeyRotation, Officers, ProvenKey},
     labels::{ItemLabel, Labels, LabelsHash},
-    log::{Authorization, OperationLog},
-    message::MAX_OPERATION_BYTES,
-    operation::{DepotLimits, DepotWeight, NewDepot, Operation, Registration},
+    operation::{NewDepot, Operation},
+    policies::{ChangeReference, CollectionPolicy, DepotLimits, Registration, RegistrationPolicy},
     proposal::{Proposal, SignedProposal},
     publication::{Fingerprint, MAX_PUBLICATIONS_PER_DEPOT, PUBLICATION_LIFETIME_DAYS, Publication},
-    update::{CurrentSettings, ItemUpdate, UPDATE_RULE_VERSION, Update},
+    update::{ItemUpdate, UPDATE_RULE_VERSION, Update},
+    update_resolution::CurrentSettings,
 };
 pub(crate) use self::{
     keys::{check_no_negation, validate_officer_names},
-    message::AdminMessage,
-    publication::{Approval, get_body_tag},
+    message::{AdminMessage, Approval},
+    publication::get_body_tag,
 };
-use crate::{CatalogError, CommitteeError};
+use crate::{CatalogError, CommitteeError, MAX_FRAGMENT_BYTES};
+
+/// The largest encoded message.
+pub const MAX_OPERATION_BYTES: usize = 256 * MAX_FRAGMENT_BYTES;
 
 /// Why an operation is not applied. New variants are appended, because stored outcomes refer to them by position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

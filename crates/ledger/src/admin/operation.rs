@@ -3,68 +3,15 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use super::{AdminError, LinkKeyRotation, MAX_OPERATION_BYTES, ProvenKey, Update};
+use super::{AdminError, DepotLimits, LinkKeyRotation, MAX_OPERATION_BYTES, ProvenKey, Registration, Update};
 use crate::{
-    Card, Catalog, ChangeReference, Committee, Date, FIRST_RULE_VERSION, Item, LateIssuePolicy, LotCode,
-    REGISTER_INDEX_BASE, Recipient, state::encode_value,
+    Card, Catalog, ChangeReference, Committee, Date, DepotWeight, FIRST_RULE_VERSION, Item, LateIssuePolicy, LotCode,
+    Recipient, binary::encode_value,
 };
 
 /// More than the version, the signatures and the other fields of a proposal take.
 const PROPOSAL_OVERHEAD_BYTES: usize = 128;
 const MAX_REGISTRATIONS_PER_OPERATION: usize = 3000;
-
-/// One line of the household register.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Registration {
-    /// The household's card.
-    pub card: Card,
-    /// The number of people. Size 0 suspends the card.
-    pub size: u8,
-    /// The only depot that may replace the card. The household may collect at any depot. Without it, a registered
-    /// household keeps its home depot.
-    #[serde(default)]
-    pub home_depot: Option<NodeIndex>,
-}
-
-impl Registration {
-    pub(crate) fn validate(&self, committee: &Committee) -> Result<(), AdminError> {
-        if matches!(self.card, Card::Number(REGISTER_INDEX_BASE..)) {
-            return Err(AdminError::Invalid(format!("{} is not a card", self.card)));
-        }
-        match self.home_depot.filter(|&depot| usize::from(depot) >= committee.node_count()) {
-            Some(depot) => Err(AdminError::Invalid(format!("home_depot {depot} of card {} does not exist", self.card))),
-            None => Ok(()),
-        }
-    }
-}
-
-/// The most that one depot may do to households in a day, which bounds the harm of a stolen node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct DepotLimits {
-    /// The number of households that it may issue to.
-    pub daily_household_count: u32,
-    /// The number of cards that it may replace.
-    pub daily_replacement_count: u32,
-}
-
-impl Default for DepotLimits {
-    fn default() -> Self {
-        Self { daily_household_count: 20_000, daily_replacement_count: 200 }
-    }
-}
-
-/// A suspended depot with the weight that it resumes with.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct DepotWeight {
-    /// The depot.
-    #[schema(value_type = u16)]
-    pub depot: NodeIndex,
-    /// Its share of spare airtime.
-    pub weight: u16,
-}
 
 /// A depot that officers add.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use super::{
     AdminError, Officers, Operation,
     message::{AdminMessage, decode_body},
 };
-use crate::{Date, EntryRequest, state::encode_value};
+use crate::{Date, EntryRequest, binary::encode_value};
 
 /// An `effective_height` from this value on, which no ledger reaches, is this value plus the days since 1970.
 const EFFECTIVE_DATE_BASE: u64 = 1_000_000_000_000_000;

@@ -5,8 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{Digest, NodeIndex, Signature};
 
-use super::{AdminError, Bundle, message::AdminMessage};
-use crate::{Date, EntryRequest, state::encode_value};
+use super::{AdminError, Approval, Bundle, message::AdminMessage};
+use crate::{Date, EntryRequest, binary::encode_value};
 
 /// The number of days after its publication on which a bundle can still be approved.
 pub const PUBLICATION_LIFETIME_DAYS: u16 = 14;
@@ -99,17 +99,6 @@ impl Publication {
         let message = AdminMessage::Withdrawal { tag: get_body_tag(&self.body_hash) };
         message.to_requests().expect("a withdrawal fits in one fragment")
     }
-}
-
-/// One officer's signature on a [`Publication`].
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Approval {
-    pub publisher: NodeIndex,
-    #[serde(with = "postcard::fixint::be")]
-    pub tag: u64,
-    pub officer: NodeIndex,
-    #[serde(with = "crate::compact")]
-    pub signature: Signature,
 }
 
 impl Bundle {

@@ -9,12 +9,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{MAX_QUANTITY, MAX_STOCK, UtcOffset, entry::is_valid_text};
-
-/// An item's position in the catalog. Items are never removed, so an index keeps its meaning.
-pub type ItemIndex = u16;
-/// A recipient's position in the catalog. Recipients are never removed.
-pub type RecipientIndex = u16;
+use crate::{ItemIndex, MAX_QUANTITY, MAX_STOCK, RecipientIndex, UtcOffset, fields::is_valid_text};
 
 /// The largest number of items in a catalog.
 pub const MAX_ITEM_COUNT: usize = 1024;

@@ -7,7 +7,7 @@ use std::io;
 pub use self::proof::{CommitProof, CommitteeChain, CommitteeChange};
 use crate::{
     CertificateError, Header, Ledger,
-    state::{CommitteeChangeCount, State, StreamDecoder},
+    state::{CommitteeChangeCount, State, StreamDecoder, UnitError},
 };
 
 /// A part of a checkpoint, or of its proof, is refused.
@@ -44,6 +44,15 @@ pub enum CheckpointError {
     /// A unit is malformed, or its records are not those of the certified state.
     #[error("a unit of the state stream does not match the state root")]
     InvalidUnit,
+}
+
+impl From<UnitError> for CheckpointError {
+    fn from(error: UnitError) -> Self {
+        match error {
+            UnitError::Oversized => Self::OversizedUnit,
+            UnitError::Invalid => Self::InvalidUnit,
+        }
+    }
 }
 
 impl Ledger {

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Answer, Date, Entry, Line, Movement, MovementKind, OccurredOn, Question, Rejection,
-    entry::{Answers, CountFacts, CutOff, Facts, MAX_COUNTED_RANGES},
+    fields::{Answers, CountFacts, CutOff, Facts, MAX_COUNTED_RANGES},
     rules::Timing,
     state::{CountOrigin, ExternalChange, ExternalChangeKind, LastCount, RecordedDate},
     version::FACTS_RULE_VERSION,
@@ -228,14 +228,14 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             ordering.has_preceding_pending_entry |= is_pending;
             return Ok(());
         }
-        let is_count = entry.entry.as_ref().is_some_and(|it| matches!(it.decode(), Entry::Count { .. }));
+        let is_count = entry.entry.as_ref().is_some_and(|it| matches!(it.decode(), Entry::Count(_)));
         // An earlier count has seen whatever has an adjustment.
         if is_count || !adjustments.is_empty() || change == 0 && !movements.is_empty() {
             ordering.has_preceding_pending_entry |= is_pending;
             return Ok(());
         }
         let is_live_issue = timing.occurred_on == OccurredOn::Now
-            && entry.entry.as_ref().is_some_and(|it| matches!(it.decode(), Entry::Issue { .. }));
+            && entry.entry.as_ref().is_some_and(|it| matches!(it.decode(), Entry::Issue(_)));
         let is_booked_before = entry.sequence < window.end_sequence;
         // Without a sheet, a pending entry may have been submitted before the count.
         let is_uncertain = entry.sequence < window.uncertain_end_sequence

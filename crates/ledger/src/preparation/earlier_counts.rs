@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use super::{DepotHistory, PastEntry, Preparation, PrepareError, history::SearchEnd};
-use crate::{EncodedEntry, Entry, Line, MovementKind, rules::UndecidedGoods, state::CountOrigin};
+use crate::{Count, EncodedEntry, Entry, Line, MovementKind, rules::UndecidedGoods, state::CountOrigin};
 
 impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
     /// Returns whether an earlier rule version may have a standing count of `undecided` that the entry precedes, or that
@@ -56,7 +56,7 @@ fn find_book_quantity(entry: &PastEntry, line: &Line) -> Option<Option<u64>> {
     }
     match entry.entry.as_ref().map(EncodedEntry::decode) {
         None => Some(None),
-        Some(Entry::Count { line: other, book_quantity, .. }) => {
+        Some(Entry::Count(Count { line: other, book_quantity, .. })) => {
             ((other.item, &other.lot) == (line.item, &line.lot)).then_some(book_quantity)
         }
         Some(_) => None,

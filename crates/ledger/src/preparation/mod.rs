@@ -23,10 +23,11 @@ pub use self::history::{Acceptance, DepotHistory, PastEntry};
 pub use self::offline::{OfflinePreview, OfflineRefusal, OfflineVerdict};
 pub use self::queue::QueuePreview;
 use crate::{
-    EncodeError, EncodedEntry, Entry, EntryRequest, Ledger, Movement, MovementKind, OccurredOn, Question, Rejection,
-    RequestError,
-    entry::{Answers, Facts},
-    rules::{Preview, Timing},
+    Count, EncodeError, EncodedEntry, Entry, EntryRequest, Ledger, Movement, MovementKind, OccurredOn, Question,
+    Rejection, RequestError, Return, Reverse,
+    execution::Preview,
+    fields::{Answers, Facts},
+    rules::Timing,
     state::Goods,
     version::FACTS_RULE_VERSION,
 };
@@ -81,7 +82,7 @@ impl QueuePreview {
         let plain_entry = self.committed_ledger.resolve_request(request)?;
         let (entry, facts) = (plain_entry.decode(), request.get_stated_facts());
         let is_live = Timing::from_entry(&entry, &facts).occurred_on == OccurredOn::Now;
-        if is_live && !matches!(entry, Entry::Return { .. }) {
+        if is_live && !matches!(entry, Entry::Return(_)) {
             return Ok(plain_entry);
         }
         let next_ledger = self.execute_entries().clone();
@@ -96,7 +97,9 @@ impl QueuePreview {
         let request = &*preparation.resolve_ticket_ids(request)?;
         let preparation = Preparation { request, ..preparation };
         let result = match preparation.entry {
-            Entry::Count { ref line, book_quantity, .. } => preparation.prepare_count(line, book_quantity, facts),
+            Entry::Count(Count { ref line, book_quantity, .. }) => {
+                preparation.prepare_count(line, book_quantity, facts)
+            }
             _ => preparation.prepare_movement(facts),
         };
         let facts = result.map_err(|error| match error {
@@ -128,7 +131,9 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
     ) -> Result<EncodedEntry, PrepareError<H::Error>> {
         let mut entry = self.entry.clone();
         let has_answer = facts.answers != Answers::None || facts.receiver_end_sequence.is_some();
-        if let Entry::Reverse { ignores_later_counts, .. } | Entry::Return { ignores_later_counts, .. } = &mut entry {
+        if let Entry::Reverse(Reverse { ignores_later_counts, .. })
+        | Entry::Return(Return { ignores_later_counts, .. }) = &mut entry
+        {
             *ignores_later_counts |= has_answer && next_ledger.rule_version() == FACTS_RULE_VERSION - 1;
         }
         let (entry, expected) = (entry.encode()?, self.preview_entry(facts)?);

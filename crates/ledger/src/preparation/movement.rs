@@ -8,8 +8,8 @@ use super::{
     wording::{describe_count, describe_goods, name_goods},
 };
 use crate::{
-    Answer, Entry, ItemIndex, LotCode, Question, Rejection,
-    entry::{Answers, Facts},
+    Answer, Entry, ItemIndex, LotCode, Question, Rejection, Return,
+    fields::{Answers, Facts},
     rules::{Document, Order, UndecidedGoods},
     state::CountOrigin,
 };
@@ -22,7 +22,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
     pub(super) fn prepare_movement(&self, mut facts: Facts) -> Result<Facts, PrepareError<H::Error>> {
         // Counted goods need no stock, so this execution meets every question that any of the answers leads to.
         let has_counted_ids = self.request.counted_sequences.as_ref().is_some_and(|ids| !ids.is_empty());
-        let is_load = matches!(self.entry, Entry::Return { counterparty: Some(_), .. });
+        let is_load = matches!(self.entry, Entry::Return(Return { counterparty: Some(_), .. }));
         let answers = match facts.answers {
             _ if is_load => Answers::None,
             _ if has_counted_ids => Answers::All(true),
@@ -117,7 +117,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let has_unknown_cut_off = document.timing.target_sequence.is_some()
             && document.undecided_goods.iter().any(|it| matches!(it.count.origin, CountOrigin::EarlierRules { .. }));
         match self.entry {
-            Entry::Return { counterparty: Some(_), .. } => Wording {
+            Entry::Return(Return { counterparty: Some(_), .. }) => Wording {
                 code: "counted_load",
                 text: "This load may have been here during a count. Did that count include the load?",
                 labels: ["Yes, the load was counted", "No, it was not counted"],

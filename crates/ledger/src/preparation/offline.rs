@@ -4,9 +4,9 @@ use slotledger_crypto::NodeIndex;
 
 use super::{Acceptance, DepotHistory, PrepareError, QueuePreview};
 use crate::{
-    Beneficiary, Card, Date, EncodedEntry, Entry, EntryKind, EntryRequest, Ledger, Line, MovementKind, OccurredOn,
-    OfflineTag, Outcome, Rejection, RequestError, Withdrawal,
-    entry::{Answers, Facts},
+    Beneficiary, Card, Date, EncodedEntry, Entry, EntryKind, EntryRequest, Issue, Ledger, Line, MovementKind,
+    OccurredOn, OfflineTag, Outcome, Rejection, RequestError, Reverse, Withdrawal,
+    fields::{Answers, Facts},
     state::ChangeId,
 };
 
@@ -92,13 +92,13 @@ impl OfflinePreview {
             self.next_number = self.next_number.max(tag.number.saturating_add(1));
         }
         match (entry.decode(), tag.map(|tag| tag.withdrawal)) {
-            (Entry::Issue { beneficiary: Beneficiary::Household(card), .. }, None)
+            (Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), .. }), None)
                 if entry.get_occurred_on().is_none() =>
             {
                 self.waiting_scans.push(WaitingScan { ticket: acceptance.ticket, sequence, card });
             }
             // Generated entries may have committed since the withdrawal, and have then raised the scan's number.
-            (Entry::Reverse { sequence, .. }, Some(Some(withdrawal))) => {
+            (Entry::Reverse(Reverse { sequence, .. }), Some(Some(withdrawal))) => {
                 let sequence = self.committed_ledger.create_executor().shift_withdrawn_sequence(
                     self.queue.depot,
                     sequence,
@@ -122,7 +122,7 @@ impl OfflinePreview {
         let tag = OfflineTag { withdrawal: Some(Withdrawal { queue_index, card: scan.card }), ..self.create_tag() };
         // The goods never left, so every count has included them.
         let facts = Facts { answers: Answers::All(true), offline_tag: Some(tag), ..Facts::default() };
-        let entry = Entry::Reverse { sequence: scan.sequence, reason: None, ignores_later_counts: false };
+        let entry = Entry::Reverse(Reverse { sequence: scan.sequence, reason: None, ignores_later_counts: false });
         Ok(entry.encode_with_facts(&facts).expect("a withdrawal is valid"))
     }
 
@@ -156,9 +156,9 @@ impl OfflinePreview {
         }
         match (&mut entry, outcome) {
             // The sender may have booked the waybill since this node's last block.
-            (Entry::Confirm { .. } | Entry::ConfirmLines { .. }, _) => {}
+            (Entry::Confirm(_) | Entry::ConfirmLines(_), _) => {}
             (_, Outcome::Rejected(rejection)) => return Ok(Err(rejection.into())),
-            (Entry::Issue { lines, .. }, Outcome::Applied) => {
+            (Entry::Issue(Issue { lines, .. }), Outcome::Applied) => {
                 let movements = movements.into_iter().filter(|movement| movement.kind == MovementKind::Issue);
                 *lines = movements
                     .map(|it| Line { item: it.item, quantity: it.quantity.unsigned_abs(), lot: it.lot })

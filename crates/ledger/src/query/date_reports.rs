@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use slotledger_crypto::NodeIndex;
 
 use crate::{
-    Date, EncodedEntry, Entry, Ledger,
+    Date, DateReport, EncodedEntry, Entry, Ledger,
     state::{CalendarRecord, DateRecord},
 };
 
@@ -29,7 +29,9 @@ pub struct DateStatus {
 impl EncodedEntry {
     /// Returns the report of a depot whose own date is `date`, or that has no source of the date.
     pub fn from_own_date(date: Option<Date>) -> Self {
-        let entry = date.map_or(Entry::DateAbstention, |date| Entry::Calendar { date });
+        let entry = date.map_or(Entry::DateReport(DateReport::DateAbstention), |date| {
+            Entry::DateReport(DateReport::Calendar { date })
+        });
         entry.encode().expect("every date report is valid")
     }
 }
@@ -82,8 +84,9 @@ impl Ledger {
     /// Returns the report that `depot` must submit once 24 hours have passed since the last change of the date.
     pub fn create_elapsed_day_report(&self, depot: NodeIndex) -> Option<EncodedEntry> {
         let DateStatus { change_count, elapsed_depots, .. } = self.get_date_status();
-        (self.has_date_record() && !elapsed_depots.contains(&depot))
-            .then(|| Entry::ElapsedDay { change_count }.encode().expect("every date report is valid"))
+        (self.has_date_record() && !elapsed_depots.contains(&depot)).then(|| {
+            Entry::DateReport(DateReport::ElapsedDay { change_count }).encode().expect("every date report is valid")
+        })
     }
 
     fn has_date_record(&self) -> bool {

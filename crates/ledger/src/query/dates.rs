@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, ops::Range};
 use slotledger_crypto::NodeIndex;
 
 use crate::{
-    Batch, Beneficiary, Block, Date, EncodedEntry, Entry, ItemIndex, Ledger, Line, LotCode, Proposal,
+    Batch, Beneficiary, Block, Convoy, CorrectExpiry, Date, EncodedEntry, Entry, Issue, ItemIndex, Ledger, Line,
+    LotCode, Proposal, Receive, Transfer,
     state::{AppliedProposal, ExpiryLog, Handover, Parcel, ScheduledProposal, Stock, UndoRecord, Waybill},
 };
 
@@ -37,36 +38,32 @@ impl Ledger {
             period.is_some_and(|period| period.end <= passed_dates.end)
         };
         match entry.decode() {
-            Entry::Issue { beneficiary, lines } => {
+            Entry::Issue(Issue { beneficiary, lines }) => {
                 let is_household = matches!(beneficiary, Beneficiary::Household(_));
                 lines.iter().any(|line| is_household && is_period_ending(line) || has_expiring_lot(line))
                     || is_operation_due()
             }
-            Entry::Transfer { line, .. } => has_expiring_lot(&line) || is_operation_due(),
-            Entry::Convoy { lines, .. } => lines.iter().any(has_expiring_lot) || is_operation_due(),
+            Entry::Transfer(Transfer { line, .. }) => has_expiring_lot(&line) || is_operation_due(),
+            Entry::Convoy(Convoy { lines, .. }) => lines.iter().any(has_expiring_lot) || is_operation_due(),
             // An issue that is queued behind these would not find their lot in the state.
-            Entry::Receive { expires_on: Some(expires_on), .. } | Entry::CorrectExpiry { expires_on, .. } => {
-                passed_dates.contains(&expires_on)
-            }
-            Entry::Reverse { .. } | Entry::Return { .. } => self.restores_expiring_lot(depot, entry, &passed_dates),
+            Entry::Receive(Receive { expires_on: Some(expires_on), .. })
+            | Entry::CorrectExpiry(CorrectExpiry { expires_on, .. }) => passed_dates.contains(&expires_on),
+            Entry::Reverse(_) | Entry::Return(_) => self.restores_expiring_lot(depot, entry, &passed_dates),
             // The date of a count decides which dated entries it includes.
-            Entry::Count { .. } => true,
-            Entry::LateIssue { .. } | Entry::ReplaceCard { .. } | Entry::Household(_) => is_operation_due(),
-            Entry::Receive { expires_on: None, .. }
-            | Entry::Confirm { .. }
-            | Entry::ConfirmLines { .. }
-            | Entry::WriteOff { .. }
+            Entry::Count(_) => true,
+            Entry::LateIssue(_) | Entry::ReplaceCard(_) | Entry::Household(_) => is_operation_due(),
+            Entry::Receive(Receive { expires_on: None, .. })
+            | Entry::Confirm(_)
+            | Entry::ConfirmLines(_)
+            | Entry::WriteOff(_)
             | Entry::Flag(_)
             | Entry::StockRequest(_)
             | Entry::Message(_)
             | Entry::LotHold(_)
             | Entry::Admin(_)
-            | Entry::Calendar { .. }
-            | Entry::DateAbstention
-            | Entry::Acknowledgement { .. }
-            | Entry::ElapsedDay { .. }
-            | Entry::CorrectedCalendar { .. }
-            | Entry::Boot { .. } => false,
+            | Entry::DateReport(_)
+            | Entry::Acknowledgement(_)
+            | Entry::Boot(_) => false,
         }
     }
 

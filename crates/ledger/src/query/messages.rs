@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use crate::{Date, Ledger, rules::MessageRecord};
+use crate::{Date, Ledger, kinds::MessageRecord};
 
 /// One of the last 32 messages of a depot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]

@@ -4,9 +4,11 @@ mod date_reports;
 mod dates;
 mod depots;
 mod entitlements;
+mod expected_lots;
 mod households;
 mod messages;
 mod offline;
+mod proposal_prediction;
 mod proposals;
 mod register;
 mod stock_requests;
@@ -20,6 +22,7 @@ pub use self::{
     date_reports::DateStatus,
     depots::{DepotStatus, DepotView, FlagView},
     entitlements::{Entitlement, Entitlements},
+    expected_lots::UnexpectedExpiry,
     households::{AllowanceView, CardStatus, HouseholdView},
     messages::MessageView,
     offline::OfflinePolicy,
@@ -32,7 +35,7 @@ pub use self::{
 use crate::{
     Date, DepotLimits, DepotWeight, ItemIndex, Ledger, LotCode, Officers, OperationResult, Proposal,
     RegistrationPolicy, UsableParcel,
-    rules::LotHolds,
+    kinds::LotHolds,
     state::{Parcel, RecalledLots, Shipment, Stock, SuspendedDepot, Waybill, sum_quantities},
 };
 

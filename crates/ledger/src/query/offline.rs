@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use crate::{CollectionPolicy, Date, EncodedEntry, Entry, Ledger, MAX_OFFLINE_DAYS};
+use crate::{Acknowledgement, CollectionPolicy, Date, EncodedEntry, Entry, Ledger, MAX_OFFLINE_DAYS};
 
 /// What officers have decided about serving households without a commit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -55,7 +55,7 @@ impl Ledger {
 
     /// Returns `depot`'s acknowledgement of this state, if a change waits for it. It must follow the depot's offline entries.
     pub fn create_acknowledgement(&self, depot: NodeIndex) -> Option<EncodedEntry> {
-        let entry = Entry::Acknowledgement { height: self.height().try_into().ok()? };
+        let entry = Entry::Acknowledgement(Acknowledgement { height: self.height().try_into().ok()? });
         self.create_executor().is_acknowledgement_due(depot).then(|| entry.encode().expect("every height is valid"))
     }
 }

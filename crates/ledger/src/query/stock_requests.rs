@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 
 use crate::{
     Date, Ledger,
-    rules::{RequestLine, RequestRecord},
+    kinds::{RequestLine, RequestRecord},
 };
 
 /// An open or recently filled request for stock.

@@ -3,7 +3,7 @@
 use super::{EntryKind, EntryRequest};
 use crate::{
     OccurredOn,
-    entry::{Answers, CountFacts, Facts},
+    fields::{Answers, CountFacts, Facts},
 };
 
 impl EntryRequest {
@@ -41,7 +41,7 @@ impl EntryRequest {
     }
 
     /// Adds the `facts` that people read.
-    pub(super) fn add_facts(self, facts: Facts) -> Self {
+    pub(crate) fn add_facts(self, facts: Facts) -> Self {
         let is_counted = if let Answers::All(is_counted) = facts.answers { Some(is_counted) } else { None };
         match self.kind {
             EntryKind::Count => Self {
@@ -63,7 +63,7 @@ impl EntryRequest {
     }
 
     /// Removes the fields about times and counts that the request's kind takes.
-    pub(super) fn remove_facts(&mut self) {
+    pub(crate) fn remove_facts(&mut self) {
         match self.kind {
             EntryKind::Receive => (self.occurred_on, self.supplier, self.reference) = (None, None, None),
             EntryKind::Issue | EntryKind::Basket | EntryKind::Transfer | EntryKind::Confirm | EntryKind::WriteOff => {
@@ -91,7 +91,7 @@ impl EntryRequest {
     }
 
     /// Removes the answers that every kind takes if it moves stock.
-    pub(super) fn remove_general_answers(&mut self) {
+    pub(crate) fn remove_general_answers(&mut self) {
         (self.is_counted, self.counted_sequences, self.uncounted_sequences) = (None, None, None);
         (self.ignore_later_counts, self.after_sequence) = (false, None);
     }

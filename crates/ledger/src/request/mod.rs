@@ -1,25 +1,25 @@
 //! The JSON form of an entry, shared by the HTTP API, CSV import and the simulator.
 
 mod after_sequence;
-mod answers;
-mod display;
+mod conversion;
+mod error;
 mod facts;
-mod item_history;
 mod matching;
 mod quantity;
-mod resolve;
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-pub use self::after_sequence::{AfterSequence, AfterSequenceError};
-pub(crate) use self::quantity::matches_unit;
 pub use self::{
-    item_history::{ItemHistory, RepeatMatch},
+    after_sequence::{AfterSequence, AfterSequenceError},
+    error::RequestError,
     quantity::{Quantity, QuantityError},
-    resolve::RequestError,
 };
-use crate::{Card, Date, ExpectedLot, Fragment, LotCode, OccurredOn, OfflineTag, ReasonCode};
+pub(crate) use self::{
+    conversion::{FindCard, resolve_lines, take_field},
+    quantity::matches_unit,
+};
+use crate::{Card, Date, Fragment, LotCode, OccurredOn, OfflineTag, ReasonCode};
 
 /// The kind of an entry, with the request fields that it takes. Fields in brackets are optional.
 #[derive(
@@ -100,6 +100,20 @@ pub struct LineRequest {
     /// The lot to draw from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lot: Option<LotCode>,
+}
+
+/// A quantity of one lot with one expiry date that an entry must move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExpectedLot {
+    /// The item's code.
+    pub item: String,
+    /// The lot.
+    pub lot: LotCode,
+    /// The expiry date.
+    pub expires_on: Date,
+    /// The quantity in base units.
+    pub quantity: u64,
 }
 
 /// An entry as clients write and read it. [`EntryKind`] lists the fields of each kind; any other field is an error.

@@ -16,7 +16,7 @@ const ACTIVATION_NAME: &str = "activate_rule_version_4";
 
 impl Executor<'_> {
     /// Returns whether the block is the first of rule version 3.
-    pub(super) fn is_first_version_3_block(&self) -> bool {
+    pub fn is_first_version_3_block(&self) -> bool {
         self.has_version_3_rules() && self.parent.get::<LotHistoryStart>(()).is_none()
     }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{Executor, compaction::MAX_USAGE_COUNT, registration::clamp_quantity};
+use super::{Executor, compaction::MAX_USAGE_COUNT};
 use crate::{
     Collection, Date, ItemIndex,
     state::{Charge, Household, IssuedLine, Usage, sum_quantities},
@@ -104,7 +104,7 @@ impl Executor<'_> {
         Some(sums.into_values().fold(former_item.get_limit(household.get_size().into())?, u64::max))
     }
 
-    pub(super) fn get_period(&self, item: ItemIndex, date: Date) -> Option<Range<Date>> {
+    pub fn get_period(&self, item: ItemIndex, date: Date) -> Option<Range<Date>> {
         self.catalog.get_item(item)?.get_period(self.globals.start_date, date)
     }
 
@@ -201,7 +201,7 @@ impl Executor<'_> {
     }
 
     /// Returns the allowance that the depot's `line` of `date` used.
-    pub(super) fn refund_line(&self, household: &mut Household, line: &IssuedLine, date: Date) {
+    pub fn refund_line(&self, household: &mut Household, line: &IssuedLine, date: Date) {
         if !matches!(line.charge, Charge::Usage { .. }) {
             return self.refund_legacy_line(household, line, date);
         }
@@ -276,4 +276,8 @@ impl Executor<'_> {
             clear_usages(household, &|usage, date| date != usage.collection.date);
         }
     }
+}
+
+pub(super) fn clamp_quantity(quantity: i128) -> u64 {
+    quantity.clamp(0, u64::MAX.into()) as u64
 }

@@ -1,10 +1,10 @@
-//! Reassembly, authorization and scheduling of administrative operations.
+//! Authorization and scheduling of administrative operations.
 
 use slotledger_crypto::Aggregate;
 
 use super::Executor;
 use crate::{
-    AdminError, Bundle, Date, Fragment, MAX_FRAGMENT_BYTES, OperationResult, Proposal,
+    AdminError, Bundle, Date, OperationResult, Proposal,
     admin::AdminMessage,
     state::{Decision, FragmentRecord, ScheduledProposal},
 };
@@ -13,39 +13,6 @@ pub(super) const MAX_SCHEDULED_OPERATIONS: usize = 64;
 pub(super) const RETAINED_RESULT_COUNT: u64 = 256;
 
 impl Executor<'_> {
-    pub(super) fn execute_fragment(&mut self, fragment: Fragment) -> Result<(), AdminError> {
-        self.has_announcement |= fragment.get_announced_rule_version().is_some();
-        let Fragment { index, last_index, data } = fragment;
-        let expected_fragment = self.depot_record.expected_fragment;
-        if index > 0 && expected_fragment != Some((index, last_index)) {
-            return Err(AdminError::UnexpectedFragment(index));
-        }
-        let stored_count = expected_fragment.map_or(0, |(expected_index, _)| expected_index);
-        if index < last_index {
-            self.check_depot_bytes((usize::from(index) + 1) * MAX_FRAGMENT_BYTES)?;
-            if index == 0 {
-                self.delete_fragments(stored_count);
-            }
-            self.transaction.put((self.depot, index), &FragmentRecord(data));
-            self.depot_record.expected_fragment = Some((index + 1, last_index));
-            return Ok(());
-        }
-        // Reassembling an operation and verifying its signature take milliseconds, so a depot gets one failure per block.
-        if std::mem::replace(&mut self.has_failed_authorization, true) {
-            return Err(AdminError::EarlierFailure);
-        }
-        let stored_fragments = self.transaction.scan::<FragmentRecord>((self.depot, 0)..=(self.depot, u8::MAX));
-        let bytes: Vec<u8> = stored_fragments.take(index.into()).flat_map(|(_, record)| record.0).chain(data).collect();
-        self.execute_message(&bytes)?;
-        // From rule version 4, an approval may pass between the fragments of another message.
-        if last_index > 0 || self.has_frozen_rules() {
-            self.delete_fragments(stored_count);
-            self.depot_record.expected_fragment = None;
-        }
-        self.has_failed_authorization = false;
-        Ok(())
-    }
-
     /// Returns the next nonce, the scheduled proposals and the latest results, as the block's first operation meets them.
     pub fn list_operations(mut self) -> (u64, Vec<Proposal>, Vec<OperationResult>) {
         self.start_version_4_rules();
@@ -56,12 +23,12 @@ impl Executor<'_> {
     }
 
     /// Applies the operations that take effect at the next height.
-    pub(super) fn apply_scheduled_operations(&mut self) {
+    pub fn apply_scheduled_operations(&mut self) {
         self.apply_due_operations(self.height + 1, self.height + 1);
     }
 
     /// Applies the operations whose effective date the ledger has reached.
-    pub(super) fn apply_dated_operations(&mut self) {
+    pub fn apply_dated_operations(&mut self) {
         let [first_height, last_height] = [Date::default(), self.globals.date].map(Proposal::encode_effective_date);
         self.apply_due_operations(first_height, last_height);
     }
@@ -90,7 +57,7 @@ impl Executor<'_> {
         Ok(())
     }
 
-    fn execute_message(&mut self, bytes: &[u8]) -> Result<(), AdminError> {
+    pub fn execute_message(&mut self, bytes: &[u8]) -> Result<(), AdminError> {
         if let Some(proposals) = self.replayed_proposals.take() {
             self.replay_proposals(&proposals);
             return Ok(());
@@ -144,14 +111,14 @@ impl Executor<'_> {
     }
 
     /// A rejected operation uses its nonce too. Its signatures are in the block, so any depot could submit it again.
-    pub(super) fn consume_rejected_nonce(&mut self) {
+    pub fn consume_rejected_nonce(&mut self) {
         if let Some((result, decision)) = self.rejected_operation.take() {
             self.transaction.put(result.nonce % RETAINED_RESULT_COUNT, &result);
             self.record_decision(&decision);
         }
     }
 
-    pub(super) fn apply_or_schedule(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
+    pub fn apply_or_schedule(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
         let is_date_reached =
             !self.has_legacy_rules() && proposal.get_effective_date().is_some_and(|date| date <= self.globals.date);
         if !self.has_version_4_rules() {
@@ -176,7 +143,7 @@ impl Executor<'_> {
         Ok(())
     }
 
-    fn delete_fragments(&mut self, stored_count: u8) {
+    pub fn delete_fragments(&mut self, stored_count: u8) {
         (0..stored_count).for_each(|index| self.transaction.delete::<FragmentRecord>((self.depot, index)));
     }
 

@@ -4,7 +4,7 @@ use slotledger_crypto::Digest;
 
 use super::Executor;
 use crate::{
-    AdminError, Bundle, Entry, Fingerprint, Proposal,
+    AdminError, Bundle, Fingerprint, Proposal,
     state::{BundleRecord, Decision},
 };
 
@@ -44,14 +44,6 @@ impl Executor<'_> {
                     self.evicted_depots.insert(depot);
                 }
             }
-        }
-        Ok(())
-    }
-
-    /// Rejects what an evicted node does in the rest of the block, after its entries were undone or its stock moved.
-    pub(super) fn check_not_evicted(&self, entry: &Entry) -> Result<(), AdminError> {
-        if self.evicted_depots.contains(self.depot) && !entry.is_system() {
-            return Err(AdminError::Invalid(format!("officers have evicted the node of depot {}", self.depot)));
         }
         Ok(())
     }

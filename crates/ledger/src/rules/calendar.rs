@@ -2,7 +2,7 @@
 
 use super::Executor;
 use crate::{
-    AdminError, Block, Date, Entry, Operation,
+    AdminError, Date, Operation,
     state::{DateRecord, ScheduledProposal},
 };
 
@@ -17,40 +17,12 @@ impl Executor<'_> {
         self.globals.date
     }
 
-    /// Determines the date of `block`, and counts its date reports.
-    ///
-    /// A depot authenticates its batch for the date that follows from the parent, so a block with a dated entry defers
-    /// every further change. A restart may have changed the depot's clock, so a boot entry withdraws its report.
-    pub(super) fn start_block_date(&mut self, block: &Block) {
-        self.apply_deferred_date();
-        self.is_date_fixed = block.iter_entries().any(|(_, entry)| entry.is_dated());
-        let mut entries = block.iter_entries().filter(|(_, entry)| entry.affects_date()).peekable();
-        if entries.peek().is_none() {
-            return;
-        }
-        let mut record = self.get_date_record();
-        for (depot, entry) in entries {
-            match entry.decode() {
-                Entry::Calendar { date } | Entry::CorrectedCalendar { date } => {
-                    record.reports.insert(depot, Some(date));
-                }
-                Entry::DateAbstention => _ = record.reports.insert(depot, None),
-                Entry::ElapsedDay { change_count } if change_count == record.change_count => {
-                    record.elapsed_depots.insert(depot);
-                }
-                Entry::Boot { .. } => _ = record.reports.remove(&depot),
-                _ => {}
-            }
-        }
-        self.advance_date(record);
-    }
-
-    pub(super) fn get_date_record(&self) -> DateRecord {
+    pub fn get_date_record(&self) -> DateRecord {
         self.transaction.get(()).unwrap_or_default()
     }
 
     /// Stores the members' part of `record`, and advances the date as far as that allows.
-    pub(super) fn advance_date(&mut self, mut record: DateRecord) {
+    pub fn advance_date(&mut self, mut record: DateRecord) {
         let members = self.committee.members();
         record.reports.retain(|&depot, _| members.contains(depot));
         record.elapsed_depots.retain(|&depot| members.contains(depot));

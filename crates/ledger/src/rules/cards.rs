@@ -1,79 +1,17 @@
-//! Replacement of cards, and its undoing.
+//! Follows a household through the replacements of its card, and takes those back.
 
 use slotledger_crypto::NodeIndex;
 
 use super::Executor;
 use crate::{
     AdminError, Card, CardNumber, Date, Rejection,
-    state::{CardRecord, Household, HouseholdStatus, Reassignment, ReplacementOrigin, UndoRecord},
+    state::{CardRecord, Household, HouseholdStatus, Reassignment, ReplacementOrigin},
 };
 
-const MAX_REPLACEMENT_COUNT: u8 = 5;
-
 impl Executor<'_> {
-    pub(super) fn execute_replace_card(&mut self, number: CardNumber, new_card: Card) -> Result<(), Rejection> {
-        let old_card = self.resolve_card(number)?;
-        let mut household = self.get_active_household(old_card)?.unwrap_or(Household::create_unregistered(self.depot));
-        let other_home_depot = self.find_other_home_depot(&household);
-        let HouseholdStatus::Registered { replacement_count, .. } = &mut household.status else {
-            return Err(Rejection::UnregisteredCard(self.get_card(old_card)));
-        };
-        if let Some(home_depot) = other_home_depot {
-            return Err(Rejection::NotHomeDepot(home_depot));
-        }
-        if *replacement_count >= MAX_REPLACEMENT_COUNT {
-            return Err(Rejection::TooManyReplacements(*replacement_count));
-        }
-        let new_id = self.ensure_card_id(new_card);
-        if !matches!(self.transaction.get(new_id), None | Some(CardRecord::Withdrawn { .. })) {
-            return Err(Rejection::CardInUse(new_card));
-        }
-        *replacement_count += 1;
-        household.first_card.get_or_insert(old_card);
-        self.acquire_card_quota()?;
-        self.transaction
-            .put(old_card, &CardRecord::Replaced { new_card: new_id, depot: self.depot, date: self.globals.date });
-        self.record_reassignment(new_id);
-        self.put_household(new_id, household);
-        if self.has_version_3_rules() {
-            let (sequence, epoch) = (Some(self.depot_record.next_sequence), self.settings.get_epoch());
-            self.transaction.put(old_card, &ReplacementOrigin { sequence, epoch, is_undone: false });
-        }
-        if !self.has_legacy_rules() {
-            let limit = self.settings.depot_limits.daily_replacement_count;
-            if self.increment_activity(|activity| &mut activity.replacement_count) > limit {
-                return Err(Rejection::DailyReplacementLimit(limit));
-            }
-            self.append_undo_record(&UndoRecord::ReplaceCard { old_card, new_card: new_id });
-        }
-        Ok(())
-    }
-
     /// Returns the home depot of `household`, if that is another active depot.
-    pub(super) fn find_other_home_depot(&self, household: &Household) -> Option<NodeIndex> {
+    pub fn find_other_home_depot(&self, household: &Household) -> Option<NodeIndex> {
         household.get_home_depot().filter(|&depot| depot != self.depot && self.committee.members().contains(depot))
-    }
-
-    pub(super) fn undo_replace_card(
-        &mut self,
-        sequence: u64,
-        old_card: CardNumber,
-        new_card: CardNumber,
-    ) -> Result<(), Rejection> {
-        let is_same_entry = |depot| {
-            depot == self.depot && self.get_replacement_origin(old_card).sequence.is_none_or(|other| other == sequence)
-        };
-        let is_standing = matches!(Vec::from_iter(self.iter_replacements(old_card))[..],
-            [(card, depot, _)] if card == new_card && (!self.has_version_3_rules() || is_same_entry(depot)));
-        if !is_standing {
-            return Err(Rejection::CardChanged(self.get_card(new_card)));
-        }
-        self.withdraw_replacements(old_card);
-        // Replacements that officers had undone stood only because of this one.
-        if let Some(card) = self.find_first_undone_card(old_card) {
-            self.withdraw_replacements(card);
-        }
-        Ok(())
     }
 
     pub(super) fn restore_card(&mut self, card: Card) -> Result<(), AdminError> {
@@ -94,7 +32,7 @@ impl Executor<'_> {
     }
 
     /// Records who held `card`, if it is withdrawn, before it passes to a household again.
-    pub(super) fn record_reassignment(&mut self, card: CardNumber) {
+    pub fn record_reassignment(&mut self, card: CardNumber) {
         if let Some(old_card) = self.get_withdrawal(card).filter(|_| self.has_version_3_rules()) {
             self.transaction
                 .put(card, &Reassignment { old_card, date: self.globals.date, epoch: self.settings.get_epoch() });
@@ -114,7 +52,7 @@ impl Executor<'_> {
         self.find_former_holder(reassignment.map_or(card, |it| it.old_card)).map_or(card, |(card, _)| card)
     }
 
-    pub(super) fn get_replacement_origin(&self, old_card: CardNumber) -> ReplacementOrigin {
+    pub fn get_replacement_origin(&self, old_card: CardNumber) -> ReplacementOrigin {
         self.transaction.get(old_card).unwrap_or_else(|| ReplacementOrigin {
             sequence: None,
             epoch: self.get_version_2_epoch(),
@@ -123,7 +61,7 @@ impl Executor<'_> {
     }
 
     /// Returns the earliest card of `card`'s household from which on officers have undone every replacement.
-    pub(super) fn find_first_undone_card(&self, card: CardNumber) -> Option<CardNumber> {
+    pub fn find_first_undone_card(&self, card: CardNumber) -> Option<CardNumber> {
         let cards = self.list_replaced_cards(card).into_iter().rev();
         cards.take_while(|&card| self.get_replacement_origin(card).is_undone).last()
     }
@@ -138,7 +76,7 @@ impl Executor<'_> {
     }
 
     /// Returns the household of `card`, or `None` if it has no record. Rejects a replaced, suspended or merged card.
-    pub(super) fn get_active_household(&self, card: CardNumber) -> Result<Option<Household>, Rejection> {
+    pub fn get_active_household(&self, card: CardNumber) -> Result<Option<Household>, Rejection> {
         let record = self.transaction.get(card);
         if let Some(CardRecord::Replaced { depot, date, .. }) = record {
             return Err(Rejection::ReplacedCard { card: self.get_card(card), depot, date });
@@ -153,7 +91,7 @@ impl Executor<'_> {
     }
 
     /// Returns the last card that replaced `card`, or else `card`.
-    pub(super) fn find_current_card(&self, card: CardNumber) -> CardNumber {
+    pub fn find_current_card(&self, card: CardNumber) -> CardNumber {
         self.iter_replacements(card).last().map_or(card, |(card, ..)| card)
     }
 
@@ -180,7 +118,7 @@ impl Executor<'_> {
     }
 
     /// Moves the household back to `old_card`, if that is replaced. The withdrawn cards' records keep their quota.
-    pub(super) fn withdraw_replacements(&mut self, old_card: CardNumber) {
+    pub fn withdraw_replacements(&mut self, old_card: CardNumber) {
         let cards = Vec::from_iter(self.iter_replacements(old_card).map(|(card, ..)| card));
         let Some(mut household) = cards.last().and_then(|&card| self.get_household(card)) else { return };
         // `old_card` may be withdrawn too, and pass to another household. The first card cannot.

@@ -28,13 +28,13 @@ impl Settings {
         })
     }
 
-    pub(super) fn get_epoch(&self) -> u32 {
+    pub(crate) fn get_epoch(&self) -> u32 {
         self.date_corrections.len() as u32
     }
 }
 
 impl RecordedDate {
-    pub(super) fn new(date: Date, epoch: u32) -> Self {
+    pub(crate) fn new(date: Date, epoch: u32) -> Self {
         Self { date, epoch, restart_age_days: None }
     }
 }

@@ -14,7 +14,7 @@ use crate::{
 
 impl Executor<'_> {
     /// Applies the operation of `proposal`. If it has an effective date, also records the values that it replaces.
-    pub(super) fn apply_proposal(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
+    pub fn apply_proposal(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
         if !self.has_version_3_rules() {
             return self.apply_operation(&proposal.operation);
         }

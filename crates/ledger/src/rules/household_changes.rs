@@ -127,7 +127,7 @@ impl Executor<'_> {
     }
 
     /// Calls `update` with the cleared usages of the households whose first card is in `cards`.
-    pub(super) fn update_cleared_usages(
+    pub fn update_cleared_usages(
         &mut self,
         cards: std::ops::RangeInclusive<CardNumber>,
         update: impl Fn(&Self, &mut Household),

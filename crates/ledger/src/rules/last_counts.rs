@@ -35,7 +35,7 @@ impl LastCount {
 
 impl Executor<'_> {
     /// Records the start of rule version 4 in its first block.
-    pub(super) fn start_count_rules(&mut self) {
+    pub fn start_count_rules(&mut self) {
         if self.has_version_4_rules() && self.transaction.get_size::<CountRulesStart>(()) == 0 {
             self.transaction.put((), &self.get_count_rules_start());
         }
@@ -46,7 +46,7 @@ impl Executor<'_> {
         self.transaction.get(()).unwrap_or_else(create_start)
     }
 
-    pub(super) fn create_upgrade_start(&self) -> CountRulesStart {
+    pub fn create_upgrade_start(&self) -> CountRulesStart {
         // Rule versions 1 and 2 logged no count that matched.
         let has_logged_all_counts = matches!(self.transaction.get(()), Some(LotHistoryStart(None)));
         let depots = (0..self.committee.node_count() as NodeIndex).filter(|_| !has_logged_all_counts);
@@ -72,7 +72,7 @@ impl Executor<'_> {
     }
 
     /// Records that the stock now rests on the last count of `item` and `lot` in more than that count's own difference.
-    pub(super) fn make_count_irreversible(&mut self, item: ItemIndex, lot: Option<&LotCode>) {
+    pub fn make_count_irreversible(&mut self, item: ItemIndex, lot: Option<&LotCode>) {
         if let Some(count) = self.find_uncorrected_count(self.depot, item, lot).filter(|count| count.is_reversible) {
             self.replace_last_count(item, lot, Some(LastCount { is_reversible: false, ..count }));
         }
@@ -86,7 +86,7 @@ impl Executor<'_> {
     }
 
     /// Replaces the depot's last count of `item` and `lot`, and returns the stored one.
-    pub(super) fn replace_last_count(
+    pub fn replace_last_count(
         &mut self,
         item: ItemIndex,
         lot: Option<&LotCode>,

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     AdminError, ItemIndex, LotCode, MovementKind, OccurredOn, Rejection,
-    entry::{Answers, Facts},
+    fields::{Answers, Facts},
     state::{
         CancelledArrivals, Cargo, CountEffects, CountHistory, CountOrigin, DepotRecord, ExternalChange,
         ExternalChangeKind, ExternalChanges, LastCount, Parcel, WaybillFacts,
@@ -66,7 +66,7 @@ impl Executor<'_> {
     }
 
     /// Takes those of `cargos` from the stock that the depot has counted, and now returns to `sender`.
-    pub(super) fn remove_counted_loads(&mut self, sender: NodeIndex, cargos: &[Cargo]) -> Result<(), Rejection> {
+    pub fn remove_counted_loads(&mut self, sender: NodeIndex, cargos: &[Cargo]) -> Result<(), Rejection> {
         for cargo @ &Cargo { waybill, item, ref parcels } in cargos {
             let mut counted_parcels = Vec::new();
             for parcel in parcels {
@@ -89,7 +89,7 @@ impl Executor<'_> {
     }
 
     /// Gives back what the return `sequence` took from the stock, unless a later count reflects that.
-    pub(super) fn restore_counted_loads(&mut self, sequence: u64) -> Result<(), Rejection> {
+    pub fn restore_counted_loads(&mut self, sequence: u64) -> Result<(), Rejection> {
         let effects: CountEffects = self.transaction.get((self.depot, sequence)).unwrap_or_default();
         for Cargo { item, parcels, .. } in effects.removed_loads {
             for parcel in self.apply_expiry_changes(sequence, item, &parcels)? {
@@ -102,7 +102,7 @@ impl Executor<'_> {
     }
 
     /// Records at `receiver` that the depot takes `cargos` back, and which of them a count there may include.
-    pub(super) fn cancel_loads(&mut self, receiver: NodeIndex, cargos: &[Cargo]) -> Result<(), Rejection> {
+    pub fn cancel_loads(&mut self, receiver: NodeIndex, cargos: &[Cargo]) -> Result<(), Rejection> {
         for cargo in cargos {
             for parcel in &cargo.parcels {
                 if let Some((count, order @ (Order::Open | Order::Possible))) =
@@ -156,7 +156,7 @@ impl Executor<'_> {
     }
 
     /// Records that the depot's `cargos` are in transit to `receiver` again.
-    pub(super) fn reopen_loads(&mut self, receiver: NodeIndex, cargos: &[Cargo]) {
+    pub fn reopen_loads(&mut self, receiver: NodeIndex, cargos: &[Cargo]) {
         for &Cargo { waybill, item, .. } in cargos {
             let mut record = self.get_external_changes(receiver, item);
             record.reopen_load(self.depot, waybill);

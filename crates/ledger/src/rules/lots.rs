@@ -12,7 +12,7 @@ const MAX_EMPTIED_LOTS: usize = 64;
 
 impl Executor<'_> {
     /// Records the lots of `parcels` of which `stock` has nothing.
-    pub(super) fn record_emptied_lots(&mut self, item: ItemIndex, parcels: &[Parcel], stock: &Stock) {
+    pub fn record_emptied_lots(&mut self, item: ItemIndex, parcels: &[Parcel], stock: &Stock) {
         let lots = parcels.iter().filter_map(|parcel| parcel.lot.as_ref());
         for lot in lots.filter(|lot| stock.get_lot_quantity(Some(&lot.code)) == 0) {
             let mut record: EmptiedLots = self.transaction.get((self.depot, item)).unwrap_or_default();
@@ -26,7 +26,7 @@ impl Executor<'_> {
     }
 
     /// Returns the lot `code` with its expiry date, if the depot holds it or has held it.
-    pub(super) fn find_lot(&self, item: ItemIndex, code: &LotCode) -> Option<Lot> {
+    pub fn find_lot(&self, item: ItemIndex, code: &LotCode) -> Option<Lot> {
         self.list_lots_since(item, Date::default()).0.into_iter().find(|lot| lot.code == *code)
     }
 

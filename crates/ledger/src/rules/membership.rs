@@ -89,7 +89,7 @@ impl Executor<'_> {
 
     /// Counts this block if it ends with another committee. A committee can return to an earlier value, so the proofs
     /// alone do not show a laggard that it has been told every change.
-    pub(super) fn count_committee_change(&mut self) {
+    pub fn count_committee_change(&mut self) {
         if self.has_version_3_rules() && self.committee.hash() != self.parent.committee.hash() {
             let first_count = CommitteeChangeCount { first_height: self.height, count: 0 };
             let previous = self.transaction.get(()).unwrap_or(first_count);

@@ -44,7 +44,7 @@ impl Executor<'_> {
     }
 
     /// Fails if the depot's publications leave no room for a message of `byte_count` bytes.
-    pub(super) fn check_depot_bytes(&self, byte_count: usize) -> Result<(), AdminError> {
+    pub fn check_depot_bytes(&self, byte_count: usize) -> Result<(), AdminError> {
         let sizes = self.list_own_publications().into_iter().map(|id| self.transaction.get_size::<PublishedBody>(id));
         (sizes.sum::<usize>() + byte_count <= MAX_DEPOT_BYTES).then_some(()).ok_or_else(|| {
             AdminError::Invalid(format!(
@@ -84,7 +84,7 @@ impl Executor<'_> {
     }
 
     /// Ends the publications that have expired, that a wrong date would keep for too long, or whose node was evicted.
-    pub(super) fn delete_outdated_publications(&mut self) {
+    pub fn delete_outdated_publications(&mut self) {
         let (date, committee, parent) = (self.globals.date, self.committee.clone(), self.parent);
         if date == parent.globals.date && committee.hash() == parent.committee.hash() {
             return;

@@ -24,13 +24,13 @@ impl Executor<'_> {
         usage
     }
 
-    pub(super) fn has_card_quota(&self) -> bool {
+    pub fn has_card_quota(&self) -> bool {
         let guaranteed_count = GUARANTEED_CARD_QUOTA / self.committee.node_count() as u32;
         self.globals.quota_card_count < SHARED_CARD_QUOTA
             || self.transaction.get::<QuotaUsage>(self.depot).unwrap_or_default().card_count < guaranteed_count
     }
 
-    pub(super) fn acquire_card_quota(&mut self) -> Result<(), Rejection> {
+    pub fn acquire_card_quota(&mut self) -> Result<(), Rejection> {
         if !self.has_card_quota() {
             return Err(Rejection::CardQuotaExceeded);
         }
@@ -38,7 +38,7 @@ impl Executor<'_> {
         Ok(())
     }
 
-    pub(super) fn charge_card_quota(&mut self) {
+    pub fn charge_card_quota(&mut self) {
         self.charge_card_quota_of(self.depot);
     }
 
@@ -47,13 +47,13 @@ impl Executor<'_> {
         self.update_quota_usage(depot, |usage| usage.card_count += 1);
     }
 
-    pub(super) fn release_card_quota(&mut self, sponsor: NodeIndex) {
+    pub fn release_card_quota(&mut self, sponsor: NodeIndex) {
         self.globals.quota_card_count -= 1;
         self.update_quota_usage(sponsor, |usage| usage.card_count -= 1);
     }
 
     /// Increments one of the depot's counters of the current day or month, and returns its new value.
-    pub(super) fn increment_activity(&mut self, select_count: fn(&mut DepotActivity) -> &mut u32) -> u32 {
+    pub fn increment_activity(&mut self, select_count: fn(&mut DepotActivity) -> &mut u32) -> u32 {
         let mut activity = self.roll_activity();
         let count = select_count(&mut activity).saturating_add(1);
         *select_count(&mut activity) = count;
@@ -62,7 +62,7 @@ impl Executor<'_> {
     }
 
     /// Returns the depot's counters for the ledger's date. The caller must store them.
-    pub(super) fn roll_activity(&mut self) -> DepotActivity {
+    pub fn roll_activity(&mut self) -> DepotActivity {
         let date = self.globals.date;
         let select_current = |activity: DepotActivity| {
             if activity.date == date {
@@ -97,7 +97,7 @@ impl Executor<'_> {
     }
 
     /// Deletes unregistered households whose collections no longer matter, examining a few cards per entry.
-    pub(super) fn collect_expired_households(&mut self, entry_count: usize) {
+    pub fn collect_expired_households(&mut self, entry_count: usize) {
         if entry_count == 0 || self.globals.quota_card_count == 0 {
             return;
         }

@@ -3,8 +3,8 @@
 
 use super::{Executor, stock::Cause};
 use crate::{
-    Date, Entry, ItemIndex, LotCode, MovementKind, OccurredOn, Rejection,
-    entry::{Answers, Facts},
+    Date, ItemIndex, LotCode, MovementKind, OccurredOn, Rejection,
+    fields::{Answers, Facts},
     state::{CountEffects, CountOrigin, Goods, LastCount, Parcel, WaybillFacts},
 };
 
@@ -23,19 +23,6 @@ impl Default for Timing {
 }
 
 impl Timing {
-    pub fn from_entry(entry: &Entry, facts: &Facts) -> Self {
-        let stated_time = facts.occurred_on.unwrap_or(OccurredOn::Unknown);
-        let (occurred_on, target_sequence) = match *entry {
-            Entry::Issue { .. } => (facts.occurred_on.unwrap_or(OccurredOn::Now), None),
-            Entry::LateIssue { issued_on, .. } => (issued_on.into(), None),
-            Entry::Reverse { sequence, .. } => (OccurredOn::Unknown, Some(sequence)),
-            Entry::Return { counterparty, waybill, .. } => (stated_time, counterparty.is_none().then_some(waybill)),
-            _ if entry.moves_stock() => (stated_time, None),
-            _ => return Self::default(),
-        };
-        Self { occurred_on, target_sequence }
-    }
-
     /// Returns whether the movements precede a count that was taken within `dates`, if their time decides that.
     pub fn precedes_count(self, (first_date, last_date): (Date, Date)) -> Option<bool> {
         match self.occurred_on {
@@ -76,8 +63,8 @@ pub(crate) struct Document {
     pub facts: Facts,
     pub timing: Timing,
     /// Whether an earlier rule version booked the waybill that is being confirmed.
-    pub(super) has_earlier_waybill: bool,
-    pub(super) effects: CountEffects,
+    pub has_earlier_waybill: bool,
+    pub effects: CountEffects,
     pub undecided_goods: Vec<UndecidedGoods>,
     /// The goods that a sender takes back, and that their receiver may have counted.
     pub undecided_loads: Vec<UndecidedGoods>,
@@ -86,13 +73,6 @@ pub(crate) struct Document {
 }
 
 impl Document {
-    pub(super) fn new(entry: &Entry, mut facts: Facts) -> Self {
-        if entry.ignores_later_counts() {
-            (facts.answers, facts.receiver_end_sequence) = (Answers::IgnoreCounts, Some(u64::MAX));
-        }
-        Self { timing: Timing::from_entry(entry, &facts), facts, ..Self::default() }
-    }
-
     /// Returns whether `count` reflects the change of `goods` by `quantity`.
     ///
     /// An open question counts as yes. That needs no stock, so the entry goes on to meet all its questions.
@@ -126,7 +106,7 @@ impl Document {
 
 impl LastCount {
     /// Returns the order of a movement that needs an answer if the count exists and follows the entry `sequence`.
-    pub(super) fn get_open_order(&self, sequence: Option<u64>) -> Order {
+    pub(crate) fn get_open_order(&self, sequence: Option<u64>) -> Order {
         match self.origin {
             CountOrigin::EarlierRules { is_logged } if !is_logged || sequence >= Some(self.sequence) => Order::Possible,
             _ => Order::Open,
@@ -152,7 +132,7 @@ impl Executor<'_> {
     }
 
     /// Returns whether the last count of `item` and `lot` reflects the executing entry's change by `quantity`.
-    pub(super) fn decide_last_count(&mut self, item: ItemIndex, lot: Option<&LotCode>, quantity: i64) -> bool {
+    pub fn decide_last_count(&mut self, item: ItemIndex, lot: Option<&LotCode>, quantity: i64) -> bool {
         let Some(count) = self.find_last_count(self.depot, item, lot) else { return false };
         let goods = (item, lot.cloned());
         let order = self.get_order(&count, &goods);
@@ -185,7 +165,7 @@ impl Executor<'_> {
     }
 
     /// Records the movement of `parcel` and the adjustment that cancels it. `sign` is 1 for an increase, or -1.
-    pub(super) fn reclassify_parcel(&mut self, item: ItemIndex, parcel: &Parcel, sign: i64, cause: Cause) {
+    pub fn reclassify_parcel(&mut self, item: ItemIndex, parcel: &Parcel, sign: i64, cause: Cause) {
         let (lot, quantity) = (parcel.lot_code(), parcel.quantity as i64);
         let mut movements = [(sign * quantity, cause), (-sign * quantity, MovementKind::CountAdjustment.into())];
         // The increase comes first, so that a running balance is never negative.
@@ -203,7 +183,7 @@ impl Executor<'_> {
     }
 
     /// Runs `rule` with `document` as the executing entry's, and rejects it if it meets an unanswered question.
-    pub(super) fn execute_document(
+    pub fn execute_document(
         &mut self,
         document: Document,
         rule: impl FnOnce(&mut Self) -> Result<(), Rejection>,

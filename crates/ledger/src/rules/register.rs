@@ -7,7 +7,7 @@ use crate::{
     AdminError, Card, CardNumber, Date, ItemIndex, Operation, Proposal, REGISTER_INDEX_BASE, Registration, Rejection,
     Update,
     card::get_register_index,
-    entry::SHORT_CARD_BITS,
+    fields::SHORT_CARD_BITS,
     state::{
         CardHash, CardRecord, Household, HouseholdStatus, IndexedCard, MergedHousehold, NextRegisterIndex, Setting,
         SettingValue, SuspensionNonces,
@@ -31,7 +31,7 @@ impl Executor<'_> {
     }
 
     /// Returns the identifier of the [`CardRecord`] of the card that an entry names by `number`.
-    pub(super) fn resolve_card(&self, number: CardNumber) -> Result<CardNumber, Rejection> {
+    pub fn resolve_card(&self, number: CardNumber) -> Result<CardNumber, Rejection> {
         match self.get_card(number) {
             Card::Printed(_) => Ok(number),
             card => card.to_number().ok_or(Rejection::UnregisteredCard(card)),
@@ -44,7 +44,7 @@ impl Executor<'_> {
     }
 
     /// As [`Executor::find_card_id`], but gives a new printed card the next register index.
-    pub(super) fn ensure_card_id(&mut self, card: Card) -> CardNumber {
+    pub fn ensure_card_id(&mut self, card: Card) -> CardNumber {
         self.find_card_id(card).unwrap_or_else(|| self.assign_register_index(card))
     }
 
@@ -276,7 +276,7 @@ impl Executor<'_> {
         Some(household)
     }
 
-    pub(super) fn put_household(&mut self, card: CardNumber, mut household: Household) {
+    pub fn put_household(&mut self, card: CardNumber, mut household: Household) {
         if self.has_legacy_rules() {
             self.transaction.put(card, &CardRecord::Legacy(household));
         } else {

@@ -1,18 +1,18 @@
-//! A depot's stock: receipts, write-offs and lots.
+//! Adds goods to a depot's stock and removes them, by lot.
 
 use slotledger_crypto::NodeIndex;
 
 use super::Executor;
 use crate::{
     Amount, Date, ItemIndex, Line, LotCode, MAX_STOCK, Movement, MovementKind, Rejection,
-    state::{Lot, Parcel, RecalledLots, Stock, UndoRecord, merge_parcels, sum_quantities},
+    state::{Lot, Parcel, RecalledLots, Stock, merge_parcels, sum_quantities},
 };
 
 const MAX_LOTS_PER_ITEM: usize = 32;
 
 /// The fields of a [`Movement`] that the rule determines.
 #[derive(Clone, Copy)]
-pub(super) struct Cause {
+pub(crate) struct Cause {
     pub kind: MovementKind,
     pub is_reversal: bool,
     pub counterparty: Option<NodeIndex>,
@@ -32,13 +32,13 @@ impl Cause {
 
 impl Line {
     /// Returns whether the line names `parcel`'s lot, or no lot.
-    pub(super) fn allows_parcel(&self, parcel: &Parcel) -> bool {
+    pub(crate) fn allows_parcel(&self, parcel: &Parcel) -> bool {
         self.lot.is_none() || self.lot.as_ref() == parcel.lot_code()
     }
 }
 
 /// Removes up to `quantity` from the eligible `parcels`, in order, and returns what it removed.
-pub(super) fn take_parcels(
+pub(crate) fn take_parcels(
     parcels: &mut Vec<Parcel>,
     mut quantity: u64,
     is_eligible: impl Fn(&Parcel) -> bool,
@@ -57,25 +57,11 @@ pub(super) fn take_parcels(
 }
 
 impl Executor<'_> {
-    pub(super) fn execute_receive(&mut self, line: &Line, expires_on: Option<Date>) -> Result<(), Rejection> {
-        let parcel = Parcel { lot: self.resolve_lot(line, expires_on)?, quantity: line.quantity };
-        self.add_stock(line.item, std::slice::from_ref(&parcel), MovementKind::Receive.into())?;
-        self.append_undo_record(&UndoRecord::Receive { item: line.item, parcel });
-        Ok(())
-    }
-
-    pub(super) fn execute_write_off(&mut self, line: &Line) -> Result<(), Rejection> {
-        self.require_lot_if_tracked(line)?;
-        let parcels = self.remove_stock(line, MovementKind::WriteOff.into())?;
-        self.append_undo_record(&UndoRecord::WriteOff { item: line.item, parcels });
-        Ok(())
-    }
-
-    pub(super) fn get_stock(&self, item: ItemIndex) -> Stock {
+    pub fn get_stock(&self, item: ItemIndex) -> Stock {
         self.transaction.get((self.depot, item)).unwrap_or_default()
     }
 
-    pub(super) fn put_stock(&mut self, item: ItemIndex, stock: &Stock) {
+    pub fn put_stock(&mut self, item: ItemIndex, stock: &Stock) {
         self.transaction.put((self.depot, item), stock);
         if self.has_frozen_rules() {
             self.record_levels(item, stock);
@@ -83,7 +69,7 @@ impl Executor<'_> {
     }
 
     /// Adds non-empty `parcels` to the depot's stock.
-    pub(super) fn add_stock(&mut self, item: ItemIndex, parcels: &[Parcel], cause: Cause) -> Result<(), Rejection> {
+    pub fn add_stock(&mut self, item: ItemIndex, parcels: &[Parcel], cause: Cause) -> Result<(), Rejection> {
         // A reversal may bring back a lot after the depot has reached the limit with others.
         let factor = if cause.is_reversal && self.has_version_3_rules() { 2 } else { 1 };
         self.add_stock_within(item, parcels, cause, factor * MAX_LOTS_PER_ITEM)
@@ -127,7 +113,7 @@ impl Executor<'_> {
     }
 
     /// Removes `line` from the depot's stock: from its lot if it names one, else from the usable lots that expire first.
-    pub(super) fn remove_stock(&mut self, line: &Line, cause: Cause) -> Result<Vec<Parcel>, Rejection> {
+    pub fn remove_stock(&mut self, line: &Line, cause: Cause) -> Result<Vec<Parcel>, Rejection> {
         // Of a lot code with two expiry dates, a loss takes the earlier one, and anything else the usable one.
         let is_loss = matches!(cause.kind, MovementKind::WriteOff | MovementKind::CountAdjustment);
         self.take_stock(line, cause, line.lot.is_some(), |executor, parcel| {
@@ -136,7 +122,7 @@ impl Executor<'_> {
     }
 
     /// Returns how much of `item` the stock has for `lines` together. Only an issue needs a named lot to be usable.
-    pub(super) fn sum_obtainable(&self, lines: &[Line], item: ItemIndex, is_issue: bool) -> u64 {
+    pub fn sum_obtainable(&self, lines: &[Line], item: ItemIndex, is_issue: bool) -> u64 {
         let mut parcels = self.get_stock(item).parcels;
         let take_line = |line: &Line| {
             sum_quantities(&take_parcels(&mut parcels, line.quantity, |parcel| {
@@ -148,12 +134,7 @@ impl Executor<'_> {
     }
 
     /// Discards the entry's writes, and makes an `InsufficientStock` in `cause` state what all of `lines` could have had.
-    pub(super) fn correct_available_stock(
-        &mut self,
-        mut cause: Rejection,
-        lines: &[Line],
-        item: ItemIndex,
-    ) -> Rejection {
+    pub fn correct_available_stock(&mut self, mut cause: Rejection, lines: &[Line], item: ItemIndex) -> Rejection {
         if let Rejection::InsufficientStock(amount) = &mut cause
             && self.has_version_3_rules()
         {
@@ -164,7 +145,7 @@ impl Executor<'_> {
     }
 
     /// Adds to an `InsufficientStock` in `cause` why a lot that the depot holds and one of `lines` allows is unusable.
-    pub(super) fn name_unusable_lot(&self, cause: Rejection, lines: &[Line]) -> Rejection {
+    pub fn name_unusable_lot(&self, cause: Rejection, lines: &[Line]) -> Rejection {
         let Rejection::InsufficientStock(available) = cause else { return cause };
         let is_short = |line: &&Line| self.get_item(line.item).is_ok_and(|item| item.code == available.item);
         let unusable_lot = lines.iter().filter(is_short).filter(|line| line.lot.is_none()).find_map(|line| {
@@ -189,7 +170,7 @@ impl Executor<'_> {
     }
 
     /// Removes the goods of a late issue.
-    pub(super) fn remove_issued_stock(&mut self, line: &Line, date: Date) -> Result<Vec<Parcel>, Rejection> {
+    pub fn remove_issued_stock(&mut self, line: &Line, date: Date) -> Result<Vec<Parcel>, Rejection> {
         let parcels = self.remove_given_stock(line, MovementKind::LateIssue, date)?;
         if self.has_frozen_rules() {
             if line.lot.is_none() {
@@ -201,12 +182,7 @@ impl Executor<'_> {
     }
 
     /// Removes what an earlier entry added. A lot whose expiry date has been corrected since still matches.
-    pub(super) fn remove_parcels(
-        &mut self,
-        item: ItemIndex,
-        parcels: &[Parcel],
-        cause: Cause,
-    ) -> Result<(), Rejection> {
+    pub fn remove_parcels(&mut self, item: ItemIndex, parcels: &[Parcel], cause: Cause) -> Result<(), Rejection> {
         parcels.iter().try_for_each(|parcel| {
             if self.reclassify_if_counted(item, parcel, -1, cause) {
                 return Ok(());
@@ -278,7 +254,7 @@ impl Executor<'_> {
     }
 
     /// Checks that `parcel` is not recalled, on hold or expired: on the entry's date, or else by the ledger's and the depot's own.
-    pub(super) fn check_usable(&self, item: ItemIndex, parcel: &Parcel) -> Result<(), Rejection> {
+    pub fn check_usable(&self, item: ItemIndex, parcel: &Parcel) -> Result<(), Rejection> {
         let date = self.document.timing.occurred_on.to_date();
         self.check_usable_on(item, parcel, date.unwrap_or(self.globals.date.max(self.reported_date)))
     }
@@ -295,13 +271,13 @@ impl Executor<'_> {
     }
 
     /// Records a movement for each parcel. `sign` is 1 for an increase and -1 for a decrease.
-    pub(super) fn record_parcels(&mut self, item: ItemIndex, parcels: &[Parcel], sign: i64, cause: Cause) {
+    pub fn record_parcels(&mut self, item: ItemIndex, parcels: &[Parcel], sign: i64, cause: Cause) {
         for parcel in parcels {
             self.record_movement(item, parcel.lot_code(), sign * parcel.quantity as i64, cause);
         }
     }
 
-    pub(super) fn forbid_lot_if_untracked(&self, line: &Line) -> Result<(), Rejection> {
+    pub fn forbid_lot_if_untracked(&self, line: &Line) -> Result<(), Rejection> {
         let item = self.get_item(line.item)?;
         if line.lot.is_some() && !item.is_lot_tracked {
             Err(Rejection::LotNotTracked(item.code.clone()))
@@ -310,14 +286,14 @@ impl Executor<'_> {
         }
     }
 
-    pub(super) fn require_lot_if_tracked(&self, line: &Line) -> Result<(), Rejection> {
+    pub fn require_lot_if_tracked(&self, line: &Line) -> Result<(), Rejection> {
         self.forbid_lot_if_untracked(line)?;
         let item = self.get_item(line.item)?;
         if line.lot.is_none() && item.is_lot_tracked { Err(Rejection::LotRequired(item.code.clone())) } else { Ok(()) }
     }
 
     /// Returns the lot of arriving goods, with the expiry date from the entry or from the depot's stock of that lot.
-    pub(super) fn resolve_lot(&self, line: &Line, expires_on: Option<Date>) -> Result<Option<Lot>, Rejection> {
+    pub fn resolve_lot(&self, line: &Line, expires_on: Option<Date>) -> Result<Option<Lot>, Rejection> {
         self.require_lot_if_tracked(line)?;
         let Some(code) = &line.lot else {
             return match expires_on {
@@ -338,7 +314,7 @@ impl Executor<'_> {
         }
     }
 
-    pub(super) fn record_movement(&mut self, item: ItemIndex, lot: Option<&LotCode>, quantity: i64, cause: Cause) {
+    pub fn record_movement(&mut self, item: ItemIndex, lot: Option<&LotCode>, quantity: i64, cause: Cause) {
         let Cause { kind, is_reversal, counterparty } = cause;
         let (entry_index, depot, lot) = (self.entry_index, self.depot, lot.cloned());
         self.movements.push(Movement { entry_index, depot, item, kind, is_reversal, quantity, lot, counterparty });

@@ -105,7 +105,7 @@ impl Executor<'_> {
     }
 
     /// Returns whether officers have already returned what the depot's entry `sequence` of `date` added to a sum.
-    pub(super) fn is_refunded(&self, household: &Household, sequence: u64, line: &IssuedLine, date: Date) -> bool {
+    pub fn is_refunded(&self, household: &Household, sequence: u64, line: &IssuedLine, date: Date) -> bool {
         let RefundedRanges(ranges) = self.transaction.get(self.depot).unwrap_or_default();
         let corrected_date = self.correct_line_date(line, date);
         ranges.iter().any(|&(since, end_sequence)| corrected_date >= since && sequence < end_sequence)

@@ -24,7 +24,7 @@ impl Settings {
 
 impl Executor<'_> {
     /// From the next block, selects the latest rule version that a quorum of the members has announced.
-    pub(super) fn activate_announced_rules(&mut self) {
+    pub fn activate_announced_rules(&mut self) {
         let get_version = |depot| parse_announcement(&self.transaction.get::<FragmentRecord>((depot, 0))?.0);
         let mut versions: Vec<u32> = self.committee.members().iter().filter_map(get_version).collect();
         let Some(rank) = versions.len().checked_sub(self.committee.quorum()) else { return };
@@ -39,7 +39,7 @@ impl Executor<'_> {
     }
 
     /// Households are converted when they are next written, so that this block is no slower than others.
-    pub(super) fn migrate_legacy_state(&mut self) {
+    pub fn migrate_legacy_state(&mut self) {
         self.settings = Arc::new(Settings::new(&self.globals));
         if self.rule_version >= 3 {
             self.transaction.put((), &LegacyProposalCount(self.globals.next_nonce));

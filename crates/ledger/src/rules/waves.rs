@@ -38,7 +38,7 @@ impl Executor<'_> {
     }
 
     /// After a power cut, outdated reports would add the depots that are still off to those of the new reports.
-    pub(super) fn delete_own_readiness_report(&mut self) {
+    pub fn delete_own_readiness_report(&mut self) {
         if self.transaction.get::<ReadinessReport>(self.depot).is_some() {
             self.transaction.delete::<ReadinessReport>(self.depot);
         }
@@ -59,7 +59,7 @@ impl Executor<'_> {
     }
 
     /// Makes the joining depots members from the next height, if this block's reports show that enough are ready.
-    pub(super) fn admit_ready_wave(&mut self) {
+    pub fn admit_ready_wave(&mut self) {
         let has_report = self.transaction.scan_writes::<ReadinessReport>(0..=NodeIndex::MAX).next().is_some();
         if !has_report || self.list_ready_depots().len() < self.committee.count_required_ready() {
             return;

@@ -31,7 +31,7 @@ impl Executor<'_> {
     }
 
     /// Stores `shipment` after its goods changed, and deletes the sender's oldest closed one if there are too many.
-    pub(super) fn put_shipment(&mut self, sender: NodeIndex, number: u64, shipment: &Shipment) {
+    pub fn put_shipment(&mut self, sender: NodeIndex, number: u64, shipment: &Shipment) {
         self.transaction.put((sender, number), shipment);
         self.update_fills(sender, number, shipment);
         let ClosedShipments(mut numbers) = self.transaction.get(sender).unwrap_or_default();
@@ -93,12 +93,7 @@ impl Executor<'_> {
     }
 
     /// Returns the present state of a waybill of which an undo record has `saved_shipment`, if that is known.
-    pub(super) fn recover_shipment(
-        &self,
-        sender: NodeIndex,
-        number: u64,
-        mut saved_shipment: Shipment,
-    ) -> Option<Shipment> {
+    pub fn recover_shipment(&self, sender: NodeIndex, number: u64, mut saved_shipment: Shipment) -> Option<Shipment> {
         let shipment = self.get_shipment(sender, number);
         if shipment.is_some() || !self.has_version_3_rules() {
             return shipment.or(Some(saved_shipment));
@@ -141,7 +136,7 @@ impl Executor<'_> {
     }
 
     /// Puts `cargo` in transit on `shipment`, and returns the sender's number of parcels in transit.
-    pub(super) fn add_transit(&mut self, sender: NodeIndex, shipment: &mut Shipment, cargo: &Cargo) -> u32 {
+    pub fn add_transit(&mut self, sender: NodeIndex, shipment: &mut Shipment, cargo: &Cargo) -> u32 {
         let id = (((shipment.receiver, sender), cargo.item), cargo.waybill);
         let mut parcels = self.transaction.get::<Waybill>(id).map_or_else(Vec::new, |waybill| waybill.parcels);
         let previous_count = parcels.len();
@@ -151,7 +146,7 @@ impl Executor<'_> {
     }
 
     /// Takes `line` out of transit from `sender`: from `named_waybill`, or else from the oldest waybills.
-    pub(super) fn take_line(
+    pub fn take_line(
         &mut self,
         line: &Line,
         sender: NodeIndex,
@@ -201,7 +196,7 @@ impl Executor<'_> {
     }
 
     /// Takes the selected parcels of what remains on a waybill out of transit.
-    pub(super) fn take_remainder(
+    pub fn take_remainder(
         &mut self,
         sender: NodeIndex,
         number: u64,

@@ -5,7 +5,6 @@ use std::{collections::BTreeSet, ops::Range};
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use super::DepotActivity;
 use crate::{CardNumber, Date, ItemIndex, LotCode, Operation, RecipientIndex};
 
 /// The evidence by which a change of the date is related to earlier ones. It exists from the first under version 3.
@@ -89,10 +88,6 @@ pub(crate) struct Reassignment {
     pub date: Date,
     pub epoch: u32,
 }
-
-/// A depot's counters from before the date last skipped a day, in case that was a mistake.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct FormerActivity(pub DepotActivity);
 
 /// One value that officers set. A household is identified by its first card.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

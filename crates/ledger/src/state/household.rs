@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 
 use crate::{
     CardNumber, Collection, Date, DecodeError, ItemIndex, MAX_QUANTITY,
-    entry::{FieldReader, FieldWriter},
+    fields::{FieldReader, FieldWriter},
 };
 
 // Orders of the exponential-Golomb codes.

@@ -9,6 +9,7 @@ mod last_counts;
 mod offline;
 mod records;
 mod registration;
+mod tables;
 mod transaction;
 mod trie;
 mod undo;
@@ -17,6 +18,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use serde::{Serialize, de::DeserializeOwned};
 
+pub use self::offline::MAX_OFFLINE_DAYS;
 use self::trie::Key;
 pub(crate) use self::{
     administration::*,
@@ -28,8 +30,9 @@ pub(crate) use self::{
     offline::*,
     records::*,
     registration::*,
+    tables::Table,
     transaction::Transaction,
-    trie::{StreamDecoder, Trie},
+    trie::{StreamDecoder, Trie, UnitError},
     undo::*,
 };
 use crate::{Catalog, Committee, FIRST_RULE_VERSION};
@@ -158,16 +161,4 @@ fn decode_range<'a, R: Record>(
 
 fn decode_value<R: Record>(bytes: &[u8]) -> R {
     postcard::from_bytes(bytes).expect("the state holds only records that the ledger encoded")
-}
-
-/// Appends the postcard form of `value` to `output`.
-pub(crate) fn append_value(value: &impl Serialize, output: &mut Vec<u8>) {
-    postcard::to_io(value, output).expect("ledger types are representable in postcard");
-}
-
-/// Returns the postcard form of `value`.
-pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    let mut output = Vec::with_capacity(64);
-    append_value(value, &mut output);
-    output
 }

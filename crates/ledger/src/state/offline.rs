@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::ChangeId;
 use crate::{CollectionPolicy, Date, ItemIndex};
 
+/// The offline counter closes this many days after the date of its node's last committed block.
+pub const MAX_OFFLINE_DAYS: u16 = 14;
+
 /// A change that a depot may not have received.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Notice {

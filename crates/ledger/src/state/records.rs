@@ -1,135 +1,19 @@
-//! The schema of the state. State roots cover these layouts, so a new rule version only appends tables and variants.
+//! The records of the state that have no file of their own. State roots cover their layouts, so a new rule version only
+//! appends variants.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use super::{
-    BookedTags, BundleRecord, CancelledArrivals, CardRecord, ChangeId, ChangeLink, ClearedUsages, Coordinators,
-    CorrectedReport, CountEffects, CountHistory, CountRulesStart, DailyChangeCount, DateHistory, DateJumps, DateRecord,
-    Decision, EmptiedLots, ExternalChanges, FormerActivity, HoldLink, HouseholdHold, ItemHistory, LastCounts, LastMove,
-    LastRestart, LotHistory, LotHistoryStart, MergedHousehold, NextChangeId, OfficerNames, OfflineDepot,
-    OfflineSettings, Overdraws, PrecedingCount, ProvisionalChange, PublicationRecord, PublishedBody, ReadinessReport,
-    Reassignment, ReassignmentHeight, RecallDates, Record, RefundedRanges, ReplacedLimits, ReplacementChange,
-    ReplacementOrigin, SettingValue, SettledChange, SystemEntries, UndoRecord, UpgradeRecord, WaybillFacts,
-};
+use super::SettingValue;
 use crate::{
-    CardNumber, Catalog, Committee, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Officers,
-    Operation, OperationResult, Proposal, ReasonCode, RegistrationPolicy,
-    rules::{LotHolds, MessageRecord, RequestRecord},
+    CardNumber, Date, DepotLimits, ItemIndex, LateIssuePolicy, LinkKeyRotation, LotCode, Operation, OperationResult,
+    Proposal, ReasonCode,
 };
 
 /// The receiving depot, the sending depot and the item of a transfer.
 pub(crate) type Route = ((NodeIndex, NodeIndex), ItemIndex);
-
-macro_rules! define_tables {
-    ($($record:ident: $id:ty),* $(,)?) => {
-        /// One range of keys for each type of record.
-        pub(crate) enum Table {
-            $($record),*
-        }
-
-        $(impl Record for $record {
-            type Id = $id;
-            const TABLE: Table = Table::$record;
-        })*
-    };
-}
-
-define_tables! {
-    Globals: (),
-    DepotRecord: NodeIndex,
-    QuotaUsage: NodeIndex,
-    Stock: (NodeIndex, ItemIndex),
-    CardRecord: CardNumber,
-    Waybill: (Route, u64),
-    WaybillRoute: (NodeIndex, u64),
-    UndoRecord: (NodeIndex, u64),
-    RecalledLots: ItemIndex,
-    CalendarRecord: (),
-    Catalog: (),
-    Committee: (),
-    Officers: (),
-    LinkKeyRecord: (),
-    FragmentRecord: (NodeIndex, u8),
-    ScheduledProposal: (u64, u32),
-    OperationResult: u64,
-    RuleVersion: (),
-    Settings: (),
-    DepotActivity: NodeIndex,
-    CountLog: (NodeIndex, ItemIndex),
-    Shipment: (NodeIndex, u64),
-    ClosedShipments: NodeIndex,
-    Flag: (NodeIndex, u64),
-    SubmitterName: (NodeIndex, u8),
-    SuspendedDepot: NodeIndex,
-    NextRegisterIndex: (),
-    IndexedCard: u32,
-    CardHash: (u32, u32),
-    SaltSeed: (),
-    ExpiryLog: NodeIndex,
-    DisabledLateIssues: (),
-    LegacyProposalCount: (),
-    AppliedProposal: (u64, u32),
-    DateHistory: (),
-    ItemHistory: ItemIndex,
-    ReplacementOrigin: CardNumber,
-    RefundedRanges: NodeIndex,
-    RetainedShipments: NodeIndex,
-    Reassignment: CardNumber,
-    FormerActivity: NodeIndex,
-    CountHistory: (NodeIndex, ItemIndex),
-    LotHistory: (NodeIndex, ItemIndex),
-    RecallDates: ItemIndex,
-    CommitteeChangeCount: (),
-    LotHistoryStart: (),
-    LastRestart: NodeIndex,
-    DateJumps: (),
-    UpgradeRecord: (),
-    SuspensionNonces: CardNumber,
-    RescheduledProposal: (u64, u32),
-    CorrectedReport: NodeIndex,
-    WaybillEpochs: NodeIndex,
-    CancelledArrivals: (NodeIndex, ItemIndex),
-    PrecedingCount: (NodeIndex, u64),
-    ClearedUsages: (CardNumber, u32),
-    ReplacementChange: (CardNumber, u32),
-    DateRecord: (),
-    CountRulesStart: (),
-    LastCounts: (NodeIndex, ItemIndex),
-    ExternalChanges: (NodeIndex, ItemIndex),
-    EmptiedLots: (NodeIndex, ItemIndex),
-    CountEffects: (NodeIndex, u64),
-    WaybillFacts: (NodeIndex, u64),
-    SystemEntries: NodeIndex,
-    Coordinators: (),
-    BundleRecord: (u64, u32),
-    OfficerNames: (),
-    PublicationRecord: (NodeIndex, u64),
-    PublishedBody: (NodeIndex, u64),
-    Decision: u64,
-    ReadinessReport: NodeIndex,
-    RegistrationPolicy: (),
-    NextChangeId: (),
-    ProvisionalChange: ChangeId,
-    SettledChange: ChangeId,
-    ChangeLink: (CardNumber, (u16, u32)),
-    MergedHousehold: CardNumber,
-    LastMove: CardNumber,
-    DailyChangeCount: NodeIndex,
-    RequestRecord: (NodeIndex, u64),
-    MessageRecord: (NodeIndex, u64),
-    LotHolds: NodeIndex,
-    OfflineSettings: (),
-    OfflineDepot: NodeIndex,
-    HouseholdHold: (CardNumber, NodeIndex),
-    HoldLink: (NodeIndex, (u32, CardNumber)),
-    BookedTags: (NodeIndex, (u32, u16)),
-    Overdraws: CardNumber,
-    ReplacedLimits: ItemIndex,
-    ReassignmentHeight: CardNumber,
-}
 
 /// The secret from which [`crate::BlockSalt`]s are derived. It is absent until the first salted block.
 #[derive(Debug, Serialize, Deserialize)]
@@ -184,6 +68,10 @@ pub(crate) struct DepotActivity {
     pub replacement_count: u32,
     pub monthly_late_issue_count: u32,
 }
+
+/// A depot's counters from before the date last skipped a day, in case that was a mistake.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct FormerActivity(pub DepotActivity);
 
 /// An open flag, identified by its depot and its own sequence number.
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use super::{
-    Record, Trie, decode_range, decode_value, encode_value,
+    Record, Trie, decode_range, decode_value,
     trie::{Key, merge_writes},
 };
+use crate::binary::encode_value;
 
 /// A value, or `None` for a deleted record.
 type Value = Option<Vec<u8>>;

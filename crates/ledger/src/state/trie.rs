@@ -17,7 +17,7 @@ use std::{
 
 use slotledger_crypto::Digest;
 
-pub(crate) use self::stream::StreamDecoder;
+pub(crate) use self::stream::{StreamDecoder, UnitError};
 
 /// The key of a record.
 pub(crate) type Key = u128;

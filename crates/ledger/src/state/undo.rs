@@ -6,7 +6,7 @@ use slotledger_crypto::NodeIndex;
 use super::{ChangeId, Lot, Parcel, Shipment, sum_quantities};
 use crate::{
     CardNumber, Collection, Date, DecodeError, ItemIndex,
-    entry::{FieldReader, FieldWriter},
+    fields::{FieldReader, FieldWriter},
 };
 
 /// The order of the exponential-Golomb code of an item.

@@ -3,7 +3,7 @@
 use serde_json::json;
 use slotledger_crypto::{LinkKey, Scheme, open_link_key};
 use slotledger_ledger::{
-    AdminError, AdminView, BlockError, Committee, Entry, Genesis, GenesisParameters, Ledger, LinkKeyRotation,
+    AdminError, AdminView, BlockError, Boot, Committee, Entry, Genesis, GenesisParameters, Ledger, LinkKeyRotation,
     Operation, Proposal, ProvenKey, Registration,
 };
 
@@ -197,7 +197,7 @@ fn depots_are_added_and_removed() {
     );
     assert_eq!(ledger.get_link_key_envelope(2), None);
     assert_eq!(open_link_key(&ledger.get_link_key_envelope(7).unwrap().1, &create_key(7)), LINK_KEY);
-    let block = create_block(ledger.height() + 1, [(2, Entry::Boot { boot_id: 1 })]);
+    let block = create_block(ledger.height() + 1, [(2, Entry::Boot(Boot { boot_id: 1 }))]);
     assert_eq!(ledger.execute(&block).unwrap_err(), BlockError::NotMember(2));
     fixture.assert_rejected(
         0,

@@ -1,7 +1,10 @@
 //! The limits that keep one depot from growing the state or the execution time without bound.
 
 use serde_json::json;
-use slotledger_ledger::{AdminError, Beneficiary, Entry, Fragment, Line, MAX_QUANTITY, MAX_STOCK, Outcome, Rejection};
+use slotledger_ledger::{
+    AdminError, Beneficiary, Entry, Fragment, Issue, Line, MAX_QUANTITY, MAX_STOCK, Outcome, Receive, Rejection,
+    Transfer,
+};
 
 use crate::fixture::{Fixture, count_applied, create_issue, create_lot_receive, create_reverse};
 
@@ -11,7 +14,7 @@ fn create_beans_line(quantity: u64) -> Line {
 
 fn issue_to_cards(fixture: &mut Fixture, depot: u16, cards: std::ops::Range<u64>) -> u64 {
     let create_entry =
-        |card| Entry::Issue { beneficiary: Beneficiary::Household(card), lines: vec![create_beans_line(1)] };
+        |card| Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), lines: vec![create_beans_line(1)] });
     count_applied(&fixture.commit_entries(cards.map(|card| (depot, create_entry(card)))))
 }
 
@@ -43,7 +46,7 @@ fn undo_log_keeps_recent_entries_and_open_transfers() {
 #[test]
 fn open_waybills_are_limited_per_sender() {
     let mut fixture = Fixture::new();
-    let transfer = Entry::Transfer { line: create_beans_line(1), counterparty: 1 };
+    let transfer = Entry::Transfer(Transfer { line: create_beans_line(1), counterparty: 1 });
     assert_eq!(count_applied(&fixture.commit_entries(vec![(0, transfer.clone()); 5000])), 4096);
     let create_confirm =
         |quantity: u64| json!({"kind": "confirm", "item": "beans", "quantity": quantity, "counterparty": 0});
@@ -55,7 +58,7 @@ fn open_waybills_are_limited_per_sender() {
 #[test]
 fn stock_and_lots_are_limited() {
     let mut fixture = Fixture::new();
-    let receive = Entry::Receive { line: create_beans_line(MAX_QUANTITY), expires_on: None };
+    let receive = Entry::Receive(Receive { line: create_beans_line(MAX_QUANTITY), expires_on: None });
     assert_eq!(count_applied(&fixture.commit_entries(vec![(0, receive); 10_000])), MAX_STOCK / MAX_QUANTITY);
     let create_receive = |lot: u32| json!({"kind": "receive", "item": "amoxicillin", "quantity": 1, "lot": lot.to_string(), "expires_on": "2030-01-01"});
     for lot in 0..32 {

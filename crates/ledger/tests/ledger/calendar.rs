@@ -1,7 +1,7 @@
 //! How reports and officers move the date (rules D2, D3 and D7).
 
 use serde_json::json;
-use slotledger_ledger::{Entry, Genesis, GenesisParameters, Operation, Update};
+use slotledger_ledger::{Boot, DateReport, Entry, Genesis, GenesisParameters, Operation, Update};
 
 use crate::fixture::{Fixture, create_issue, create_parameters, parse_date};
 
@@ -38,8 +38,8 @@ fn abstentions_complete_the_quorum_for_half_of_150_depots() {
         [(100, 0, 9), (99, 0, 0), (75, 25, 9), (75, 24, 0), (74, 76, 0), (49, 101, 0)]
     {
         let mut fixture = Fixture::with_depot_count(150);
-        fixture.commit_reports(0..report_count, Entry::Calendar { date: fixture.get_date(9) });
-        fixture.commit_reports(150 - abstention_count..150, Entry::DateAbstention);
+        fixture.commit_reports(0..report_count, Entry::DateReport(DateReport::Calendar { date: fixture.get_date(9) }));
+        fixture.commit_reports(150 - abstention_count..150, Entry::DateReport(DateReport::DateAbstention));
         assert_eq!(fixture.get_day(), expected_day, "{report_count} reports, {abstention_count} abstentions");
     }
 }
@@ -78,7 +78,7 @@ fn date_is_confirmed_by_half_and_disputed_by_more_than_f() {
     fixture.report_date(3..4, "2027-03-01");
     fixture.report_date(4..5, "2027-03-05");
     assert_eq!(get_status(&fixture), (true, Some(parse_date("2027-03-05"))));
-    fixture.commit_reports(3..5, Entry::Boot { boot_id: 1 });
+    fixture.commit_reports(3..5, Entry::Boot(Boot { boot_id: 1 }));
     assert_eq!(get_status(&fixture), (false, None));
 }
 
@@ -172,7 +172,7 @@ fn block_with_a_dated_entry_defers_a_change_of_the_date_to_the_next_block() {
                 let requests = proposal.to_requests().unwrap();
                 Vec::from_iter(requests.iter().map(|it| (0, fixture.ledger.resolve_request(it).unwrap().decode())))
             }
-            false => Vec::from_iter((0..5).map(|depot| (depot, Entry::Calendar { date }))),
+            false => Vec::from_iter((0..5).map(|depot| (depot, Entry::DateReport(DateReport::Calendar { date })))),
         };
         let execution = fixture.commit_entries(changes.into_iter().chain([(6, issue)]));
         assert!(!execution.outcomes.last().unwrap().is_applied());

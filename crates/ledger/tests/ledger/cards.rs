@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Beneficiary, Card, CardStatus, Depot, Entry, EntryRequest, GenesisParameters, Ledger, Line, Operation,
-    Registration, RequestError,
+    Beneficiary, Card, CardStatus, Depot, Entry, EntryRequest, GenesisParameters, Issue, Ledger, Line, Operation,
+    Registration, ReplaceCard, RequestError,
 };
 
 use crate::fixture::{Fixture, count_applied, create_issue, create_parameters, create_reverse};
@@ -138,15 +138,18 @@ fn harm_by_one_depot_is_bounded_and_undone_by_one_operation() {
     let get_households =
         |ledger: &Ledger| Vec::from_iter((0..2 * HOUSEHOLD_COUNT).map(|card| ledger.get_household(card)));
     let expected_households = get_households(&fixture.ledger);
-    let create_theft = |card| Entry::Issue {
-        beneficiary: Beneficiary::Household(card),
-        lines: vec![Line { item: 0, quantity: 2, lot: None }],
+    let create_theft = |card| {
+        Entry::Issue(Issue {
+            beneficiary: Beneficiary::Household(card),
+            lines: vec![Line { item: 0, quantity: 2, lot: None }],
+        })
     };
     assert_eq!(
         count_applied(&fixture.commit_entries((0..HOUSEHOLD_COUNT).map(|card| (6, create_theft(card))))),
         20_000
     );
-    let create_entry = |old_card| (6, Entry::ReplaceCard { old_card, new_card: (old_card + HOUSEHOLD_COUNT).into() });
+    let create_entry =
+        |old_card| (6, Entry::ReplaceCard(ReplaceCard { old_card, new_card: (old_card + HOUSEHOLD_COUNT).into() }));
     let old_cards = [0, HOUSEHOLD_COUNT].into_iter().chain(1..HOUSEHOLD_COUNT);
     assert_eq!(count_applied(&fixture.commit_entries(old_cards.map(create_entry))), 200);
     fixture.assert_applied(

@@ -5,7 +5,7 @@ use serde_json::json;
 use slotledger_crypto::{Aggregate, LinkKey, NodeIndex, NodeSet, Scheme};
 use slotledger_ledger::{
     Beneficiary, Category, Certificate, CertificateError, CheckpointError, CommitProof, CommitteeChain,
-    CommitteeChange, Entry, Header, Item, Ledger, Line, LinkKeyRotation, MAX_ITEM_COUNT, MAX_QUANTITY,
+    CommitteeChange, Entry, Header, Issue, Item, Ledger, Line, LinkKeyRotation, MAX_ITEM_COUNT, MAX_QUANTITY,
     MAX_RECIPIENT_COUNT, Operation, ProvenKey, Recipient, RecipientKind, StateDownload, get_finalize_message,
     upgrade_state_stream,
 };
@@ -21,7 +21,10 @@ fn create_state() -> (Ledger, Vec<u8>) {
     let rice = fixture.ledger.catalog().find_item("rice").unwrap();
     let issues = (0..1500_u64).map(|index| {
         let lines = vec![Line { item: rice, quantity: 1 + index % 3, lot: None }];
-        (index as NodeIndex % DEPOT_COUNT, Entry::Issue { beneficiary: Beneficiary::Household(index * 131), lines })
+        (
+            index as NodeIndex % DEPOT_COUNT,
+            Entry::Issue(Issue { beneficiary: Beneficiary::Household(index * 131), lines }),
+        )
     });
     fixture.commit_entries(issues);
     let mut stream = Vec::new();
@@ -38,7 +41,7 @@ fn create_household_state() -> (Ledger, Vec<u8>) {
         fixture.commit_entries((0..400_u64).map(|index| {
             let lines = vec![Line { item: rice, quantity: 1 + index % 2, lot: None }];
             let beneficiary = Beneficiary::Household(index * 1_000_003);
-            ((index + day) as NodeIndex % DEPOT_COUNT, Entry::Issue { beneficiary, lines })
+            ((index + day) as NodeIndex % DEPOT_COUNT, Entry::Issue(Issue { beneficiary, lines }))
         }));
         fixture.advance_days(1);
     }

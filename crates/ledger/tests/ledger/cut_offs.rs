@@ -1,7 +1,7 @@
 //! A count that is submitted after other entries. Each depot starts with 100,000 kg of rice on 1 March.
 
 use serde_json::{Value, json};
-use slotledger_ledger::{AfterSequence, Entry};
+use slotledger_ledger::{AfterSequence, Boot, Entry};
 
 use crate::{
     fixture::{create_issue, create_reverse, create_transfer},
@@ -19,7 +19,7 @@ fn create_live_movement(change: i64) -> Value {
 /// Returns a valley in which each depot has one entry, as on real nodes.
 fn create_started_valley() -> Valley {
     let mut valley = Valley::new();
-    valley.fixture.commit_entries((0..7).map(|depot| (depot, Entry::Boot { boot_id: 1 })));
+    valley.fixture.commit_entries((0..7).map(|depot| (depot, Entry::Boot(Boot { boot_id: 1 }))));
     valley
 }
 

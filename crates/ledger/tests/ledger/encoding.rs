@@ -2,8 +2,10 @@
 
 use proptest::{collection::vec, option, prelude::*};
 use slotledger_ledger::{
-    Beneficiary, Card, Date, DecodeError, EncodeError, EncodedEntry, Entry, FlagTarget, Fragment, HouseholdEntry, Line,
-    LotHold, MAX_ENTRY_BYTES, MAX_QUANTITY, Message, REGISTER_INDEX_BASE, ReasonCode, StockRequest,
+    Beneficiary, Boot, Card, Confirm, ConfirmLines, Convoy, CorrectExpiry, Count, Date, DateReport, DecodeError,
+    EncodeError, EncodedEntry, Entry, FlagTarget, Fragment, HouseholdEntry, Issue, LateIssue, Line, LotHold,
+    MAX_ENTRY_BYTES, MAX_QUANTITY, Message, REGISTER_INDEX_BASE, ReasonCode, Receive, ReplaceCard, Return, Reverse,
+    StockRequest, Transfer, WriteOff,
 };
 use strum::VariantArray;
 
@@ -32,7 +34,7 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
         prop_oneof![card.clone().prop_map(Beneficiary::Household), index.clone().prop_map(Beneficiary::Recipient)];
     prop_oneof![
         (beneficiary.clone(), vec(line.clone(), 1..=8), date.clone())
-            .prop_map(|(beneficiary, lines, issued_on)| Entry::LateIssue { beneficiary, lines, issued_on }),
+            .prop_map(|(beneficiary, lines, issued_on)| Entry::LateIssue(LateIssue { beneficiary, lines, issued_on })),
         (line.clone(), option::of(index.clone())).prop_map(|(line, counterparty)| {
             Entry::StockRequest(StockRequest { lines: vec![Line { lot: None, ..line }], counterparty })
         }),
@@ -40,51 +42,52 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
             .prop_map(|(text, counterparty)| Entry::Message(Message { text, counterparty })),
         index.clone().prop_map(|item| Entry::LotHold(LotHold { item, lot: "K7".parse().unwrap() })),
         (vec(line.clone(), 1..9), index.clone(), option::of("[a-zé/0-9]{1,20}"))
-            .prop_map(|(lines, counterparty, reference)| Entry::Convoy { lines, counterparty, reference }),
+            .prop_map(|(lines, counterparty, reference)| Entry::Convoy(Convoy { lines, counterparty, reference })),
         (vec(line.clone(), 1..9), index.clone(), generate_integer(64), reason.clone()).prop_map(
-            |(lines, counterparty, waybill, loss_reason)| Entry::ConfirmLines {
+            |(lines, counterparty, waybill, loss_reason)| Entry::ConfirmLines(ConfirmLines {
                 lines,
                 counterparty,
                 waybill,
                 loss_reason
-            }
+            })
         ),
         (option::of(index.clone()), generate_integer(64), reason.clone(), any::<bool>()).prop_map(
-            |(counterparty, waybill, reason, ignores_later_counts)| Entry::Return {
+            |(counterparty, waybill, reason, ignores_later_counts)| Entry::Return(Return {
                 counterparty,
                 waybill,
                 reason,
                 ignores_later_counts
-            }
+            })
         ),
         prop_oneof![generate_integer(64).prop_map(FlagTarget::Entry), card.clone().prop_map(FlagTarget::Card)]
             .prop_map(Entry::Flag),
-        (index.clone(), date.clone()).prop_map(|(item, expires_on)| Entry::CorrectExpiry {
+        (index.clone(), date.clone()).prop_map(|(item, expires_on)| Entry::CorrectExpiry(CorrectExpiry {
             item,
             lot: "K7".parse().unwrap(),
             expires_on
-        }),
-        (line.clone(), option::of(date.clone())).prop_map(|(line, expires_on)| Entry::Receive { line, expires_on }),
+        })),
+        (line.clone(), option::of(date.clone()))
+            .prop_map(|(line, expires_on)| Entry::Receive(Receive { line, expires_on })),
         (beneficiary, prop_oneof![vec(line.clone(), 1), vec(line.clone(), 2..=8)])
-            .prop_map(|(beneficiary, lines)| Entry::Issue { beneficiary, lines }),
-        (line.clone(), index.clone()).prop_map(|(line, counterparty)| Entry::Transfer { line, counterparty }),
+            .prop_map(|(beneficiary, lines)| Entry::Issue(Issue { beneficiary, lines })),
+        (line.clone(), index.clone()).prop_map(|(line, counterparty)| Entry::Transfer(Transfer { line, counterparty })),
         (line.clone(), index, option::of(generate_integer(64)), reason.clone()).prop_map(
             |(line, counterparty, waybill, reason)| {
-                Entry::Confirm { line, counterparty, waybill, loss_reason: waybill.and(reason) }
+                Entry::Confirm(Confirm { line, counterparty, waybill, loss_reason: waybill.and(reason) })
             }
         ),
-        (line.clone(), reason.clone()).prop_map(|(line, reason)| Entry::WriteOff { line, reason }),
+        (line.clone(), reason.clone()).prop_map(|(line, reason)| Entry::WriteOff(WriteOff { line, reason })),
         (line, option::of(quantity), option::of(date.clone()), reason.clone(), any::<bool>()).prop_map(
-            |(line, book_quantity, expires_on, reason, ignores_later_counts)| Entry::Count {
+            |(line, book_quantity, expires_on, reason, ignores_later_counts)| Entry::Count(Count {
                 line,
                 book_quantity,
                 expires_on,
                 reason,
                 ignores_later_counts
-            }
+            })
         ),
         (generate_integer(64), reason, any::<bool>()).prop_map(|(sequence, reason, ignores_later_counts)| {
-            Entry::Reverse { sequence, reason, ignores_later_counts }
+            Entry::Reverse(Reverse { sequence, reason, ignores_later_counts })
         }),
         (card.clone(), new_card.clone(), 1..=u8::MAX, 0..4).prop_map(|(source, new_card, size, form)| {
             Entry::Household(match form {
@@ -93,12 +96,12 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
                 _ => HouseholdEntry::Merge { source, new_card, size: (form == 2).then_some(size) },
             })
         }),
-        (card, new_card).prop_map(|(old_card, new_card)| Entry::ReplaceCard { old_card, new_card }),
-        date.clone().prop_map(|date| Entry::Calendar { date }),
-        date.prop_map(|date| Entry::CorrectedCalendar { date }),
-        Just(Entry::DateAbstention),
-        any::<u16>().prop_map(|change_count| Entry::ElapsedDay { change_count }),
-        any::<u64>().prop_map(|boot_id| Entry::Boot { boot_id }),
+        (card, new_card).prop_map(|(old_card, new_card)| Entry::ReplaceCard(ReplaceCard { old_card, new_card })),
+        date.clone().prop_map(|date| Entry::DateReport(DateReport::Calendar { date })),
+        date.prop_map(|date| Entry::DateReport(DateReport::CorrectedCalendar { date })),
+        Just(Entry::DateReport(DateReport::DateAbstention)),
+        any::<u16>().prop_map(|change_count| Entry::DateReport(DateReport::ElapsedDay { change_count })),
+        any::<u64>().prop_map(|boot_id| Entry::Boot(Boot { boot_id })),
         (any::<u8>(), vec(any::<u8>(), 0..=123)).prop_map(|(last_index, data)| Entry::Admin(Fragment {
             index: last_index / 2,
             last_index,
@@ -143,8 +146,10 @@ proptest! {
 
 #[test]
 fn issue_has_the_documented_bits() {
-    let entry =
-        Entry::Issue { beneficiary: Beneficiary::Household(17), lines: vec![Line { item: 0, quantity: 5, lot: None }] };
+    let entry = Entry::Issue(Issue {
+        beneficiary: Beneficiary::Household(17),
+        lines: vec![Line { item: 0, quantity: 5, lot: None }],
+    });
     // The short form, card 17, item 0, exponent 0, mantissa rank 4 and two bits of padding.
     let expected_bits = concat!("0", "000000000000010001", "000", "00", "000100", "00");
     assert_eq!(entry.encode().unwrap().as_bytes(), u32::from_str_radix(expected_bits, 2).unwrap().to_be_bytes());
@@ -160,7 +165,7 @@ fn issue_averages_about_four_bytes() {
         lengths.iter().sum::<usize>() as f64 / lengths.len() as f64
     };
     let (issue_bytes, entry_bytes) =
-        (compute_mean_bytes(|entry| matches!(entry, Entry::Issue { .. })), compute_mean_bytes(|_| true));
+        (compute_mean_bytes(|entry| matches!(entry, Entry::Issue(_))), compute_mean_bytes(|_| true));
     println!("{issue_bytes:.3} bytes per issue, {entry_bytes:.3} per entry");
     assert!(issue_bytes < 4.2 && entry_bytes < 4.2);
 }

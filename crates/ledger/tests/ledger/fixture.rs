@@ -3,9 +3,9 @@
 use serde_json::{Value, json};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
-    AllowanceView, Batch, Block, Bundle, Catalog, Committee, Date, DepotWeight, EncodedEntry, Entry, EntryRequest,
-    Execution, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, Outcome, Proposal, ProvenKey,
-    Publication, RULE_VERSION, Rejection, SignedProposal,
+    AllowanceView, Batch, Block, Boot, Bundle, Catalog, Committee, Date, DateReport, DepotWeight, EncodedEntry, Entry,
+    EntryRequest, Execution, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, Outcome, Proposal,
+    ProvenKey, Publication, RULE_VERSION, Rejection, SignedProposal,
 };
 
 use crate::workload::{create_block, create_key};
@@ -278,11 +278,15 @@ impl Fixture {
 
     /// Commits two boot entries of each depot, because its first one is no restart.
     pub fn restart_depots(&mut self) {
-        self.commit_entries((0..DEPOT_COUNT).flat_map(|depot| [1, 2].map(|boot_id| (depot, Entry::Boot { boot_id }))));
+        self.commit_entries(
+            (0..DEPOT_COUNT).flat_map(|depot| [1, 2].map(|boot_id| (depot, Entry::Boot(Boot { boot_id })))),
+        );
     }
 
     pub fn report_date(&mut self, depots: std::ops::Range<NodeIndex>, date: &str) {
-        self.commit_entries(depots.map(|depot| (depot, Entry::Calendar { date: parse_date(date) })));
+        self.commit_entries(
+            depots.map(|depot| (depot, Entry::DateReport(DateReport::Calendar { date: parse_date(date) }))),
+        );
     }
 
     /// Advances the date one day at a time, as time does.

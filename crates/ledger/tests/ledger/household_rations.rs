@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Batch, Block, Category, EntryRequest, Genesis, GenesisParameters, Item, Labels, Ledger, OfflinePreview, Operation,
-    Proposal, Registration,
+    Batch, Block, Category, DateReport, EntryRequest, Genesis, GenesisParameters, Item, Labels, Ledger, OfflinePreview,
+    Operation, Proposal, Registration,
 };
 
 use crate::fixture::{Fixture, create_parameters, create_reverse};
@@ -124,7 +124,7 @@ fn officers_change_the_basis_and_a_set_back_restores_it() {
     fixture.submit_operation(Operation::SetItem(item)).unwrap();
     assert_eq!(get_remaining(&fixture, 1), 2);
 
-    let report = slotledger_ledger::Entry::Calendar { date: start_date };
+    let report = slotledger_ledger::Entry::DateReport(DateReport::Calendar { date: start_date });
     fixture.commit_entries(fixture.ledger.committee().members().iter().map(|depot| (depot, report.clone())));
     fixture.submit_operation(Operation::SetDate(start_date)).unwrap();
     assert_eq!(fixture.get_rice_allowance(1).limit, 450);

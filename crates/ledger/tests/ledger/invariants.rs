@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_ledger::{
-    Beneficiary, Catalog, Entry, Fragment, Genesis, Item, Ledger, Line, MovementKind, ReasonCode, Rejection,
+    Beneficiary, Catalog, Confirm, Count, DateReport, Entry, Fragment, Genesis, Issue, Item, Ledger, Line,
+    MovementKind, ReasonCode, Receive, Rejection, ReplaceCard, Reverse, Transfer, WriteOff,
 };
 
 use crate::{
@@ -25,28 +26,28 @@ impl ReferenceModel {
     /// Returns `None` if the entry is rejected.
     fn apply_entry(&mut self, items: &[Item], depot: u16, entry: &Entry) -> Option<()> {
         let line = match entry {
-            Entry::Issue { lines, .. } => &lines[0],
-            Entry::Receive { line, .. }
-            | Entry::WriteOff { line, .. }
-            | Entry::Transfer { line, .. }
-            | Entry::Confirm { line, .. } => line,
+            Entry::Issue(Issue { lines, .. }) => &lines[0],
+            Entry::Receive(Receive { line, .. })
+            | Entry::WriteOff(WriteOff { line, .. })
+            | Entry::Transfer(Transfer { line, .. })
+            | Entry::Confirm(Confirm { line, .. }) => line,
             _ => unreachable!("the workload has only the basic kinds"),
         };
         let (item, quantity) = (&items[usize::from(line.item)], line.quantity);
         let stock = self.stock.entry((depot, line.item)).or_insert(item.opening_stock);
-        let is_arrival = matches!(entry, Entry::Receive { .. } | Entry::Confirm { .. });
+        let is_arrival = matches!(entry, Entry::Receive(_) | Entry::Confirm(_));
         let new_stock = if is_arrival { *stock + quantity } else { stock.checked_sub(quantity)? };
         match *entry {
-            Entry::Issue { beneficiary: Beneficiary::Household(card), .. } => {
+            Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), .. }) => {
                 let issued = self.issued.entry((card, line.item)).or_default();
                 *issued =
                     Some(*issued + quantity).filter(|&total| total <= item.household_limit.unwrap_or(u64::MAX))?;
             }
-            Entry::Transfer { counterparty, .. } if counterparty == depot => return None,
-            Entry::Transfer { counterparty, .. } => {
+            Entry::Transfer(Transfer { counterparty, .. }) if counterparty == depot => return None,
+            Entry::Transfer(Transfer { counterparty, .. }) => {
                 *self.in_transit.entry((depot, counterparty, line.item)).or_default() += quantity
             }
-            Entry::Confirm { counterparty, .. } => {
+            Entry::Confirm(Confirm { counterparty, .. }) => {
                 let in_transit = self.in_transit.entry((counterparty, depot, line.item)).or_default();
                 *in_transit = in_transit.checked_sub(quantity)?;
             }
@@ -93,28 +94,35 @@ fn generate_entry(rng: &mut ChaCha8Rng, ledger: &Ledger) -> (u16, Entry) {
     let expires_on = line.lot.as_ref().map(|_| ledger.date().add_days(rng.random_range(0..3)));
     let (card, other_card) = (rng.random_range(0..12), rng.random_range(0..40));
     let entry = match rng.random_range(0..12) {
-        0 => Entry::Receive { line, expires_on },
-        1 => Entry::Issue { beneficiary: Beneficiary::Household(other_card), lines: vec![line, generate_line(rng)] },
-        2 => Entry::Issue { beneficiary: Beneficiary::Recipient(counterparty), lines: vec![line] },
-        3 => Entry::Transfer { line, counterparty },
-        4 => Entry::Confirm { line, counterparty, waybill: None, loss_reason: None },
-        5 => Entry::Confirm {
+        0 => Entry::Receive(Receive { line, expires_on }),
+        1 => Entry::Issue(Issue {
+            beneficiary: Beneficiary::Household(other_card),
+            lines: vec![line, generate_line(rng)],
+        }),
+        2 => Entry::Issue(Issue { beneficiary: Beneficiary::Recipient(counterparty), lines: vec![line] }),
+        3 => Entry::Transfer(Transfer { line, counterparty }),
+        4 => Entry::Confirm(Confirm { line, counterparty, waybill: None, loss_reason: None }),
+        5 => Entry::Confirm(Confirm {
             line,
             counterparty,
             waybill: Some(generate_sequence(rng, counterparty)),
             loss_reason: Some(ReasonCode::Missing),
-        },
-        6 => Entry::WriteOff { line, reason: None },
-        7 => Entry::Count {
+        }),
+        6 => Entry::WriteOff(WriteOff { line, reason: None }),
+        7 => Entry::Count(Count {
             line,
             book_quantity: rng.random_bool(0.9).then(|| rng.random_range(0..20)),
             expires_on,
             reason: None,
             ignores_later_counts: false,
-        },
-        8 => Entry::Reverse { sequence: generate_sequence(rng, depot), reason: None, ignores_later_counts: false },
-        9 => Entry::ReplaceCard { old_card: card, new_card: other_card.into() },
-        10 => Entry::Calendar { date: ledger.date().add_days(rng.random_range(0..3)) },
+        }),
+        8 => Entry::Reverse(Reverse {
+            sequence: generate_sequence(rng, depot),
+            reason: None,
+            ignores_later_counts: false,
+        }),
+        9 => Entry::ReplaceCard(ReplaceCard { old_card: card, new_card: other_card.into() }),
+        10 => Entry::DateReport(DateReport::Calendar { date: ledger.date().add_days(rng.random_range(0..3)) }),
         _ => Entry::Admin(Fragment { index: rng.random_range(0..3), last_index: 2, data: vec![1; 40] }),
     };
     (depot, entry)

@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Batch, Block, EncodedEntry, Entry, EntryRequest, Execution, Item, MovementKind, OfflinePreview, Operation, Outcome,
-    Rejection,
+    Acknowledgement, Batch, Block, EncodedEntry, Entry, EntryRequest, Execution, Item, MovementKind, OfflinePreview,
+    Operation, Outcome, Rejection,
 };
 
 use crate::fixture::{Fixture, create_issue, create_lot_receive};
@@ -75,8 +75,8 @@ fn a_moved_household_waits_for_an_acknowledgement_of_a_state_that_has_the_move()
     let (entry, height) = (fixture.accept_offline(0, create_issue(CARD, 60)), fixture.ledger.height() as u32);
     fixture.update_household(json!({"home_depot": OTHER_DEPOT}));
     fixture.commit_entries([
-        (HOME_DEPOT, Entry::Acknowledgement { height }),
-        (3, Entry::Acknowledgement { height: u32::MAX }),
+        (HOME_DEPOT, Entry::Acknowledgement(Acknowledgement { height })),
+        (3, Entry::Acknowledgement(Acknowledgement { height: u32::MAX })),
     ]);
     fixture.assert_rejected(OTHER_DEPOT, create_issue(CARD, 1), "awaits_acknowledgement");
     fixture.commit_at_home(&entry);

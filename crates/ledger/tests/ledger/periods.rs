@@ -1,7 +1,7 @@
 //! A household gets its due, whatever happens to the date and to the ration.
 
 use serde_json::json;
-use slotledger_ledger::{Entry, Operation, Proposal};
+use slotledger_ledger::{Boot, DateReport, Entry, Operation, Proposal};
 
 use crate::fixture::{Fixture, create_issue, create_lot_receive, parse_date};
 
@@ -59,7 +59,7 @@ fn report_of_a_corrected_clock_no_longer_counts() {
     for depot in 0..7 {
         fixture.report_date(depot..depot + 1, "2027-04-10");
         let withdrawal = fixture.ledger.create_date_report(depot, today).unwrap().decode();
-        fixture.commit_entries([(depot, if depot % 2 == 0 { Entry::Boot { boot_id: 1 } } else { withdrawal })]);
+        fixture.commit_entries([(depot, if depot % 2 == 0 { Entry::Boot(Boot { boot_id: 1 }) } else { withdrawal })]);
         assert_eq!((fixture.ledger.date(), fixture.ledger.create_date_report(depot, today)), (today, None));
     }
 }
@@ -70,7 +70,8 @@ fn reports_beside_an_issue_keep_the_next_block_from_an_expired_lot() {
     fixture.assert_applied(0, create_lot_receive("A", Some("2027-03-01")));
     let issue = fixture
         .resolve_request(json!({"kind": "issue", "item": "amoxicillin", "quantity": 1, "lot": "A", "household": 1}));
-    let reports = (2..7).map(|depot| (depot, Entry::Calendar { date: parse_date("2027-03-02") }));
+    let reports =
+        (2..7).map(|depot| (depot, Entry::DateReport(DateReport::Calendar { date: parse_date("2027-03-02") })));
     let execution = fixture.commit_entries([(0, issue.decode())].into_iter().chain(reports));
     assert_eq!((execution.outcomes[0].is_applied(), fixture.ledger.date()), (true, parse_date("2027-03-01")));
     let execution = fixture.commit_entries([(0, issue.decode())]);

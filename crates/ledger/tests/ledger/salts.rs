@@ -1,7 +1,7 @@
 //! The salted Merkle tree of a block's entries.
 
 use slotledger_ledger::{
-    Batch, Beneficiary, Block, EncodedEntry, Entry, Execution, Genesis, GenesisParameters, Header, Ledger, Line,
+    Batch, Beneficiary, Block, EncodedEntry, Entry, Execution, Genesis, GenesisParameters, Header, Issue, Ledger, Line,
     Outcome,
 };
 
@@ -14,7 +14,7 @@ fn create_genesis(rule_version: u32) -> Genesis {
 
 fn create_issue(card: u64) -> EncodedEntry {
     let lines = vec![Line { item: 0, quantity: 1, lot: None }];
-    Entry::Issue { beneficiary: Beneficiary::Household(card), lines }.encode().unwrap()
+    Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), lines }).encode().unwrap()
 }
 
 fn commit_entries(ledger: &mut Ledger, entries: Vec<EncodedEntry>) -> (Block, Execution) {

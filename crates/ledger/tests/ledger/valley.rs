@@ -5,7 +5,7 @@ use std::{convert::Infallible, ops::ControlFlow};
 use serde_json::{Value, json};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
-    Acceptance, AfterSequence, Batch, Block, DepotHistory, DepotWeight, EncodedEntry, Entry, Execution, Outcome,
+    Acceptance, AfterSequence, Batch, Block, Boot, DepotHistory, DepotWeight, EncodedEntry, Entry, Execution, Outcome,
     PastEntry, PrepareError, Question, QueuePreview,
 };
 
@@ -137,7 +137,7 @@ impl Valley {
 
     /// Commits a boot entry, which overtakes the queue.
     pub fn restart_node(&mut self, depot: NodeIndex) {
-        self.fixture.commit_entries([(depot, Entry::Boot { boot_id: 2 })]);
+        self.fixture.commit_entries([(depot, Entry::Boot(Boot { boot_id: 2 }))]);
     }
 
     pub fn lose_history(&mut self, depot: NodeIndex) {

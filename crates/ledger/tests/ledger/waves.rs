@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde_json::json;
 use slotledger_crypto::{LinkKey, NodeSet, open_link_key};
 use slotledger_ledger::{
-    BlockError, DepotStatus, DepotWeight, Entry, Genesis, JOINING_WEIGHT, Ledger, NewDepot, Operation, ProvenKey,
+    BlockError, Boot, DepotStatus, DepotWeight, Entry, Genesis, JOINING_WEIGHT, Ledger, NewDepot, Operation, ProvenKey,
 };
 
 use crate::{
@@ -51,7 +51,7 @@ fn joining_depot_gets_every_link_key_and_counts_toward_nothing() {
         (ledger.committee().quorum(), &*view.name, view.status, view.weight),
         (4, "Site 24", DepotStatus::Joining, 0)
     );
-    let block = create_block(ledger.height() + 1, [(7, Entry::Boot { boot_id: 1 })]);
+    let block = create_block(ledger.height() + 1, [(7, Entry::Boot(Boot { boot_id: 1 }))]);
     assert_eq!(ledger.execute(&block).unwrap_err(), BlockError::NotMember(7));
     assert!(!fixture.submit_request(0, create_transfer(1, 7)).outcomes[0].is_applied());
 }
@@ -87,7 +87,7 @@ fn report_from_before_a_restart_admits_no_wave() {
         fixture.commit_entries(Vec::from_iter(reporters.map(create_report)));
     };
     commit_reports(&mut fixture, 0..7, 7);
-    fixture.commit_entries(Vec::from_iter((0..5).map(|depot| (depot, Entry::Boot { boot_id: 1 }))));
+    fixture.commit_entries(Vec::from_iter((0..5).map(|depot| (depot, Entry::Boot(Boot { boot_id: 1 })))));
     commit_reports(&mut fixture, 0..3, 8);
     let wave = fixture.ledger.get_wave().expect("the wave has entered");
     assert_eq!((wave.ready_depots, wave.required_count), (NodeSet::from_iter((0..5).chain([8])), 7));

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex};
 use rand_chacha::ChaCha8Rng;
 use slotledger_crypto::{NodeIndex, SecretKey};
-use slotledger_ledger::{Batch, Beneficiary, Block, Category, Entry, Item, Line};
+use slotledger_ledger::{
+    Batch, Beneficiary, Block, Category, Confirm, Entry, Issue, Item, Line, Receive, Transfer, WriteOff,
+};
 
 pub const HOUSEHOLD_COUNT: u32 = 200_000;
 const PENDING_CONFIRMATION_COUNT: usize = 50;
@@ -68,21 +70,25 @@ impl Iterator for Workload {
         let line = Line { item: item as u16, quantity: rng.random_range(1..=10) * self.portions[item], lot: None };
         let bulk_line = Line { quantity: line.quantity * 20, ..line.clone() };
         let entry = match rng.random_range(0..100) {
-            0 => Entry::WriteOff { line, reason: None },
-            1..=2 => Entry::Receive { line: bulk_line, expires_on: None },
+            0 => Entry::WriteOff(WriteOff { line, reason: None }),
+            1..=2 => Entry::Receive(Receive { line: bulk_line, expires_on: None }),
             3..=5 => {
                 let receiver = rng.sample(&self.depots) as NodeIndex;
-                let confirmation =
-                    Entry::Confirm { line: bulk_line.clone(), counterparty: depot, waybill: None, loss_reason: None };
+                let confirmation = Entry::Confirm(Confirm {
+                    line: bulk_line.clone(),
+                    counterparty: depot,
+                    waybill: None,
+                    loss_reason: None,
+                });
                 self.confirmations.push_back((receiver, confirmation));
-                Entry::Transfer { line: bulk_line, counterparty: receiver }
+                Entry::Transfer(Transfer { line: bulk_line, counterparty: receiver })
             }
             _ => {
                 let card_count = if rng.random_bool(0.02) { 50 } else { HOUSEHOLD_COUNT };
-                Entry::Issue {
+                Entry::Issue(Issue {
                     beneficiary: Beneficiary::Household(rng.random_range(0..card_count).into()),
                     lines: vec![line],
-                }
+                })
             }
         };
         Some((depot, entry))

@@ -3,7 +3,7 @@
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, OfflineOutcome, ReversedBy, Verdict};
 use slotledger_ledger::{
-    DepotStatus, EncodedEntry, Entry, EntryKind, EntryRequest, Ledger, Movement, MovementKind, Rejection,
+    DepotStatus, EncodedEntry, Entry, EntryKind, EntryRequest, Ledger, Movement, MovementKind, Rejection, Reverse,
 };
 use slotledger_replica::{Submission, SubmissionState};
 
@@ -86,7 +86,9 @@ pub(super) fn describe_submission(
             (reply.height, reply.index) = (Some(position.height), Some(position.index as u64));
             reply.sequence = Some(position.sequence);
             if let Some(effects) = effects {
-                if let Entry::Reverse { sequence, .. } = submission.entry.decode().resolve_target(&effects.movements) {
+                if let Entry::Reverse(Reverse { sequence, .. }) =
+                    submission.entry.decode().resolve_target(&effects.movements)
+                {
                     reply.entry.target_sequence = Some(sequence);
                 }
                 reply.verdict = reply.verdict.with_movements(&effects.movements, ledger.catalog());

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rusqlite::{Connection, Row};
 use slotledger_core_api::Commit;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Date, Entry, ItemIndex, Ledger, Movement, MovementKind};
+use slotledger_ledger::{Date, Entry, ItemIndex, Ledger, Movement, MovementKind, Reverse};
 
 use super::daily_quantities::{DailyTable, DateKey, Quantities, create_date_key};
 use super::error::StorageFault;
@@ -66,11 +66,13 @@ pub(super) fn add_issues(connection: &Connection, commit: &Commit) -> Result<(),
         let Movement { depot, entry_index, .. } = movements[0];
         let has_issue = movements.iter().any(is_issue);
         let date = match entries[entry_index].decode().resolve_target(movements) {
-            Entry::Reverse { sequence, .. } if has_issue => match select_issue_date(connection, depot, sequence)? {
-                Some(date) => date,
-                // The issue is older than the table's content.
-                None => continue,
-            },
+            Entry::Reverse(Reverse { sequence, .. }) if has_issue => {
+                match select_issue_date(connection, depot, sequence)? {
+                    Some(date) => date,
+                    // The issue is older than the table's content.
+                    None => continue,
+                }
+            }
             _ => {
                 let stated_date = entries[entry_index].get_occurred_on();
                 let date = stated_date.map_or(block_date, |date| create_date_key(commit, date).min(block_date));

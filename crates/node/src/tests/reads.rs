@@ -9,7 +9,7 @@ use slotledger_core_api::{
 use slotledger_crypto::{LinkKey, NodeIndex};
 use slotledger_http_api::{AtHeight, Entries};
 use slotledger_ledger::{
-    Committee, EncodedEntry, LateIssuePolicy, LinkKeyRotation, Operation, ProvenKey, Registration,
+    Committee, DateReport, EncodedEntry, LateIssuePolicy, LinkKeyRotation, Operation, ProvenKey, Registration,
 };
 use slotledger_replica::{Replica, StaleReason, Store, View, WriteBatch};
 
@@ -37,7 +37,7 @@ impl Depot {
     pub fn set_day(&mut self, day: u16) {
         let date = self.genesis.parameters().start_date.add_days(day);
         if date < self.ledger.date() {
-            let report = slotledger_ledger::Entry::Calendar { date }.encode().unwrap();
+            let report = slotledger_ledger::Entry::DateReport(DateReport::Calendar { date }).encode().unwrap();
             self.append_block(
                 self.ledger.committee().members().iter().map(|depot| (depot, vec![report.clone()])).collect(),
             );

@@ -7,8 +7,9 @@ use rand_chacha::ChaCha8Rng;
 use slotledger_core_api::{Commit, OwnEntry, Resolution};
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
 use slotledger_ledger::{
-    Batch, Beneficiary, Block, Certificate, CertifiedBlock, EncodedEntry, Entry, Genesis, GenesisParameters, Ledger,
-    Line, MAX_MESSAGE_BYTES, Message, REGISTER_INDEX_BASE, Registration, StockRequest,
+    Batch, Beneficiary, Block, Certificate, CertifiedBlock, Confirm, DateReport, EncodedEntry, Entry, Genesis,
+    GenesisParameters, Issue, Ledger, Line, MAX_MESSAGE_BYTES, Message, REGISTER_INDEX_BASE, Receive, Registration,
+    Reverse, StockRequest, Transfer,
 };
 use slotledger_replica::{ChainStep, Submission, SubmissionState, WriteBatch};
 
@@ -32,14 +33,16 @@ fn generate_entries(rng: &mut ChaCha8Rng) -> Vec<(NodeIndex, Entry)> {
     let unit = [1, 300, 100, 1][usize::from(item)];
     let line = Line { item, quantity: unit * rng.random_range(1..=10), lot: None };
     match rng.random_range(0..100) {
-        0..5 => vec![(depot, Entry::Receive { line: Line { quantity: unit * 200, ..line }, expires_on: None })],
+        0..5 => {
+            vec![(depot, Entry::Receive(Receive { line: Line { quantity: unit * 200, ..line }, expires_on: None }))]
+        }
         5..7 if depot < DEPOT_COUNT - 1 => vec![
-            (depot, Entry::Transfer { line: line.clone(), counterparty: depot + 1 }),
-            (depot + 1, Entry::Confirm { line, counterparty: depot, waybill: None, loss_reason: None }),
+            (depot, Entry::Transfer(Transfer { line: line.clone(), counterparty: depot + 1 })),
+            (depot + 1, Entry::Confirm(Confirm { line, counterparty: depot, waybill: None, loss_reason: None })),
         ],
         _ => {
             let beneficiary = Beneficiary::Household(REGISTER_INDEX_BASE + rng.random_range(0..HOUSEHOLD_COUNT));
-            vec![(depot, Entry::Issue { beneficiary, lines: vec![line] })]
+            vec![(depot, Entry::Issue(Issue { beneficiary, lines: vec![line] }))]
         }
     }
 }
@@ -47,18 +50,26 @@ fn generate_entries(rng: &mut ChaCha8Rng) -> Vec<(NodeIndex, Entry)> {
 fn generate_block(ledger: &Ledger, block_index: usize, rng: &mut ChaCha8Rng) -> Block {
     let mut entries = Vec::new();
     if block_index == BLOCKS_PER_DAY - 1 {
-        entries.extend((0..DEPOT_COUNT).map(|depot| (depot, Entry::Calendar { date: ledger.date().add_days(1) })));
+        entries.extend(
+            (0..DEPOT_COUNT)
+                .map(|depot| (depot, Entry::DateReport(DateReport::Calendar { date: ledger.date().add_days(1) }))),
+        );
     }
     if block_index == BUSY_BLOCKS_PER_DAY && ledger.date().to_epoch_days().is_multiple_of(30) {
         let lot = format!("L{}", ledger.date().to_epoch_days()).parse().unwrap();
         let item = ledger.catalog().find_item("amoxicillin").unwrap();
         let (line, expires_on) = (Line { item, quantity: 100, lot: Some(lot) }, Some(ledger.date().add_days(300)));
-        entries.extend((0..DEPOT_COUNT).map(|depot| (depot, Entry::Receive { line: line.clone(), expires_on })));
+        entries
+            .extend((0..DEPOT_COUNT).map(|depot| (depot, Entry::Receive(Receive { line: line.clone(), expires_on }))));
     }
     if block_index < BUSY_BLOCKS_PER_DAY && block_index % 100 == 99 {
         entries.push((
             0,
-            Entry::Reverse { sequence: ledger.get_next_sequence(0) - 1, reason: None, ignores_later_counts: false },
+            Entry::Reverse(Reverse {
+                sequence: ledger.get_next_sequence(0) - 1,
+                reason: None,
+                ignores_later_counts: false,
+            }),
         ));
     }
     if block_index == BUSY_BLOCKS_PER_DAY + 1 {

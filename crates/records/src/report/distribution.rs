@@ -11,7 +11,8 @@ use serde::Serialize;
 use serde_json::Number;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
-    Beneficiary, Entry, EntryTime, HouseholdState, ItemIndex, Line, MemberMove, Movement, MovementKind,
+    Beneficiary, Entry, EntryTime, HouseholdState, Issue, ItemIndex, LateIssue, Line, MemberMove, Movement,
+    MovementKind,
 };
 
 use super::{
@@ -131,8 +132,8 @@ fn list_handovers(
         }
         records.extend(entry.get_target_key().map(Record::Reversal));
         let (beneficiary, lines, is_late) = match entry.entry {
-            Entry::Issue { beneficiary, ref lines } => (beneficiary, lines, false),
-            Entry::LateIssue { beneficiary, ref lines, .. } => (beneficiary, lines, true),
+            Entry::Issue(Issue { beneficiary, ref lines }) => (beneficiary, lines, false),
+            Entry::LateIssue(LateIssue { beneficiary, ref lines, .. }) => (beneficiary, lines, true),
             _ => return,
         };
         let is_in_month = |line: &&Line| {

@@ -9,8 +9,8 @@ use rustc_hash::FxHashSet;
 use serde::Serialize;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
-    Beneficiary, Card, Catalog, Date, Entry, EntryKind, EntryRequest, HouseholdEntry, ItemIndex, Labels, Ledger,
-    LotCode, Movement, MovementKind, Operation, Proposal, ReasonCode, Update,
+    Beneficiary, Card, Catalog, Date, Entry, EntryKind, EntryRequest, HouseholdEntry, Issue, ItemIndex, Labels, Ledger,
+    LotCode, Movement, MovementKind, Operation, Proposal, ReasonCode, Reverse, Update,
 };
 
 use super::{
@@ -146,7 +146,7 @@ fn find_later_reversals(
         first_segment_index..scanner.archive.segments().len(),
         Some(&may_have_reversal),
         |entry, reversals| {
-            if let Entry::Reverse { sequence, .. } = entry.entry
+            if let Entry::Reverse(Reverse { sequence, .. }) = entry.entry
                 && entry.is_applied
                 && keys.contains(&(entry.depot, sequence))
             {
@@ -187,16 +187,16 @@ impl Classifier<'_> {
         let time = (entry.position.height, entry.position.index);
         let (mut detail, mut operation_card) = (None, None);
         let exception = match entry.entry {
-            Entry::Issue { .. } if entry.is_offline_issue() && entry.movements.iter().any(|it| it.kind.is_marker()) => {
+            Entry::Issue(_) if entry.is_offline_issue() && entry.movements.iter().any(|it| it.kind.is_marker()) => {
                 OfflineIssue
             }
-            Entry::Issue { beneficiary, .. } => {
+            Entry::Issue(Issue { beneficiary, .. }) => {
                 let Some(text) = self.describe_other_home(entry, beneficiary) else { return };
                 detail = Some(text);
                 AwayFromHome
             }
-            Entry::LateIssue { beneficiary, .. } => {
-                detail = self.describe_other_home(entry, beneficiary);
+            Entry::LateIssue(ref issue) => {
+                detail = self.describe_other_home(entry, issue.beneficiary);
                 LateIssue
             }
             Entry::Admin(_) => {
@@ -207,32 +207,29 @@ impl Classifier<'_> {
                 operation_card = proposals.iter().find_map(|proposal| get_card(&proposal.operation));
                 ExceptionKind::Operation
             }
-            Entry::WriteOff { .. } => WriteOff,
-            Entry::Count { .. } if entry.movements.iter().any(|movement| movement.quantity != 0) => CountDifference,
-            Entry::Reverse { .. } => Reversal,
-            Entry::Return { .. } => Return,
-            Entry::ReplaceCard { .. } => CardReplacement,
+            Entry::WriteOff(_) => WriteOff,
+            Entry::Count(_) if entry.movements.iter().any(|movement| movement.quantity != 0) => CountDifference,
+            Entry::Reverse(_) => Reversal,
+            Entry::Return(_) => Return,
+            Entry::ReplaceCard(_) => CardReplacement,
             Entry::Household(HouseholdEntry::Register { .. }) => Registration,
             Entry::Household(HouseholdEntry::Split { .. }) => HouseholdSplit,
             Entry::Household(HouseholdEntry::Merge { .. }) => HouseholdMerge,
             Entry::Flag(_) => Flag,
             Entry::LotHold(_) => LotHold,
-            Entry::CorrectExpiry { .. } => ExpiryCorrection,
-            Entry::Confirm { .. } | Entry::ConfirmLines { .. } if has_loss => TransitLoss,
-            Entry::Confirm { .. }
-            | Entry::ConfirmLines { .. }
-            | Entry::Count { .. }
-            | Entry::Receive { .. }
-            | Entry::Transfer { .. }
-            | Entry::Convoy { .. }
+            Entry::CorrectExpiry(_) => ExpiryCorrection,
+            Entry::Confirm(_) | Entry::ConfirmLines(_) if has_loss => TransitLoss,
+            Entry::Confirm(_)
+            | Entry::ConfirmLines(_)
+            | Entry::Count(_)
+            | Entry::Receive(_)
+            | Entry::Transfer(_)
+            | Entry::Convoy(_)
             | Entry::StockRequest(_)
             | Entry::Message(_)
-            | Entry::Calendar { .. }
-            | Entry::DateAbstention
-            | Entry::Acknowledgement { .. }
-            | Entry::ElapsedDay { .. }
-            | Entry::CorrectedCalendar { .. }
-            | Entry::Boot { .. } => return,
+            | Entry::DateReport(_)
+            | Entry::Acknowledgement(_)
+            | Entry::Boot(_) => return,
         };
         let (catalog, (mut request, submitter)) = (self.ledger.catalog(), entry.describe(self.ledger));
         request.household = request.household.or(operation_card);

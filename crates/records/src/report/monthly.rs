@@ -83,7 +83,7 @@ fn list_records(entry: &CommittedEntry, dates: &MovementDates, month: Month, rec
         if date != booking_date && dates.get_month(date) <= month && dates.get_month(date) < booking_date.into() {
             records.push(Record::EarlierMovement(movement.clone(), booking_date.into(), dates.get_month(date)));
         }
-        if matches!(entry.entry, Entry::Count { .. }) && dates.get_month(date) == month {
+        if matches!(entry.entry, Entry::Count(_)) && dates.get_month(date) == month {
             records.push(Record::Count((entry.depot, (entry.get_sequence)()), movement.item, date));
         }
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use slotledger_ledger::{
-    CardNumber, Date, Entry, EntryTime, HouseholdState, OperationLog, Proposal, RegisterEntry, RegisterHistory,
+    CardNumber, Date, Entry, EntryTime, HouseholdState, OperationLog, Proposal, RegisterEntry, RegisterHistory, Reverse,
 };
 
 use super::{
@@ -29,10 +29,9 @@ impl History {
         let mut entries = scanner.collect(0..segments.len(), Some(&may_have_event), |committed, entries| {
             let &CommittedEntry { position, depot, ref entry, is_applied, movements, .. } = committed;
             let is_event = match entry {
-                Entry::Reverse { .. } => movements.is_empty(),
+                Entry::Reverse(_) => movements.is_empty(),
                 _ => {
-                    entry.is_system()
-                        || matches!(entry, Entry::Admin(_) | Entry::ReplaceCard { .. } | Entry::Household(_))
+                    entry.is_system() || matches!(entry, Entry::Admin(_) | Entry::ReplaceCard(_) | Entry::Household(_))
                 }
             };
             if is_applied && is_event {
@@ -51,7 +50,7 @@ impl History {
             }
         })?;
         let get_target_key = |entry: &RegisterEntry| match entry.entry {
-            Entry::Reverse { sequence, .. } => Some((entry.depot, sequence)),
+            Entry::Reverse(Reverse { sequence, .. }) => Some((entry.depot, sequence)),
             _ => None,
         };
         let target_times = scanner.find_entries(entries.iter().filter_map(get_target_key), |target| {
@@ -82,7 +81,7 @@ impl History {
     /// Returns the household of the card `number` in the issue `entry`, as it was at the handover.
     pub fn get_household(&self, number: CardNumber, entry: &CommittedEntry) -> HouseholdState {
         let (time, handover_time) = ((entry.position.height, entry.position.index), self.get_handover_time(entry));
-        if !matches!(entry.entry, Entry::LateIssue { .. }) && !entry.is_offline_issue() {
+        if !matches!(entry.entry, Entry::LateIssue(_)) && !entry.is_offline_issue() {
             return self.register.get_holder(number, time);
         }
         // A household that was registered after the handover had that size all along.

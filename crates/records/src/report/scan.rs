@@ -10,7 +10,7 @@ use std::{
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Date, EncodedEntry, Entry, EntryRequest, Ledger, Movement};
+use slotledger_ledger::{Date, EncodedEntry, Entry, EntryRequest, LateIssue, Ledger, Movement, Reverse};
 
 use super::fields::EntryPosition;
 use crate::archive::{Archive, ArchiveError, EncodedBlock, EncodedSegment, Segment};
@@ -147,14 +147,14 @@ impl CommittedEntry<'_> {
     /// Returns the entry's `occurred_on`, `issued_on` or `counted_on`, if that is a date.
     pub fn get_stated_date(&self) -> Option<Date> {
         match self.entry {
-            Entry::LateIssue { issued_on, .. } => Some(issued_on),
+            Entry::LateIssue(LateIssue { issued_on, .. }) => Some(issued_on),
             _ => EncodedEntry::read_stated_date(self.bytes),
         }
     }
 
     /// Returns the entry that this one has reversed.
     pub fn get_target_key(&self) -> Option<EntryKey> {
-        let Entry::Reverse { sequence, .. } = self.entry else { return None };
+        let Entry::Reverse(Reverse { sequence, .. }) = self.entry else { return None };
         self.is_applied.then_some((self.depot, sequence))
     }
 
@@ -166,30 +166,21 @@ impl CommittedEntry<'_> {
 
     /// Returns whether the entry is an issue of the offline counter.
     pub fn is_offline_issue(&self) -> bool {
-        matches!(self.entry, Entry::Issue { .. })
+        matches!(self.entry, Entry::Issue(_))
             && self.get_stated_date().is_some()
             && self.to_encoded().get_offline_tag().is_some()
     }
 
     /// Returns whether a node generated the entry, and no client.
     pub fn is_generated(&self) -> bool {
-        use Entry::*;
-        matches!(
-            self.entry,
-            Calendar { .. }
-                | DateAbstention
-                | ElapsedDay { .. }
-                | CorrectedCalendar { .. }
-                | Boot { .. }
-                | Acknowledgement { .. }
-        )
+        self.entry.is_system() && !matches!(self.entry, Entry::Admin(_))
     }
 
     /// Returns the entry with its names, and its submitter.
     pub fn describe(&self, ledger: &Ledger) -> (EntryRequest, Option<String>) {
         let entry = self.to_encoded();
         let mut request = ledger.describe_entry(&entry);
-        if let Entry::Reverse { sequence, .. } = self.entry {
+        if let Entry::Reverse(Reverse { sequence, .. }) = self.entry {
             request.target_sequence = Some(sequence);
         }
         (request, ledger.get_submitter(self.depot, &entry))

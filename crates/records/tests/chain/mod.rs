@@ -8,9 +8,9 @@ use std::io::Write;
 use serde_json::Value;
 use slotledger_crypto::{Aggregate, LinkKey, NodeIndex, NodeSet, Scheme, SecretKey, Signature};
 use slotledger_ledger::{
-    Batch, Block, Catalog, Certificate, CertifiedBlock, Committee, DepotWeight, EncodedEntry, Entry, EntryRequest,
-    Execution, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, PastEntry, Proposal, ProvenKey,
-    QueuePreview, Registration, get_finalize_message,
+    Batch, Block, Catalog, Certificate, CertifiedBlock, Committee, DateReport, DepotWeight, EncodedEntry, Entry,
+    EntryRequest, Execution, Genesis, GenesisParameters, Ledger, LinkKeyRotation, Operation, PastEntry, Proposal,
+    ProvenKey, QueuePreview, Registration, get_finalize_message,
 };
 use slotledger_records::archive::ArchiveWriter;
 
@@ -97,7 +97,7 @@ impl<W: Write> Chain<W> {
 
     /// Appends a signed block in which every depot reports `date`.
     pub fn append_date(&mut self, date: slotledger_ledger::Date) {
-        let entry = Entry::Calendar { date }.encode().unwrap();
+        let entry = Entry::DateReport(DateReport::Calendar { date }).encode().unwrap();
         self.append_entries(
             self.ledger().committee().members().iter().map(|depot| (depot, entry.clone())).collect(),
             true,

@@ -6,8 +6,8 @@ use clap::Parser;
 use serde_json::Value;
 use slotledger_crypto::SecretKey;
 use slotledger_ledger::{
-    Batch, Block, Catalog, Date, EncodedEntry, Entry, EntryKind, EntryRequest, Genesis, GenesisParameters, Ledger,
-    PastEntry, PrepareError, ProvenKey, Question, QueuePreview,
+    Batch, Block, Catalog, Date, DateReport, EncodedEntry, Entry, EntryKind, EntryRequest, Genesis, GenesisParameters,
+    Ledger, PastEntry, PrepareError, ProvenKey, Question, QueuePreview,
 };
 use slotledger_records::import::{
     Answers, Content, DepotState, ImportNote, ImportOptions, Messages, Plan, PlanInput, Prediction, RowSource,
@@ -39,7 +39,10 @@ struct State {
 impl State {
     /// The other depots report the date, so that it takes none of depot 0's sequence numbers.
     fn report_date(&mut self, date: Date) {
-        let batches = (1..4).map(|depot| Batch { depot, entries: vec![Entry::Calendar { date }.encode().unwrap()] });
+        let batches = (1..4).map(|depot| Batch {
+            depot,
+            entries: vec![Entry::DateReport(DateReport::Calendar { date }).encode().unwrap()],
+        });
         let execution = self.ledger.execute(&Block { height: self.ledger.height() + 1, batches: batches.collect() });
         self.ledger.apply(execution.unwrap());
         assert_eq!(self.ledger.date(), date);

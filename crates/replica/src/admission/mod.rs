@@ -24,7 +24,6 @@ use slotledger_ledger::{AfterSequence, EncodedEntry, EntryKind, Movement, Outcom
 use self::attempt::Context;
 pub use self::attempt::{Attempt, Draft, RepetitionDraft};
 pub use self::duplicates::Finding;
-pub use self::offline::MAX_OFFLINE_QUEUE_COUNT;
 pub use self::retry::Admitted;
 pub use self::series::Series;
 use crate::calendar::HostClock;

@@ -5,15 +5,12 @@ use slotledger_ledger::{EncodedEntry, EntryKind, EntryRequest, OfflineTag, Reque
 
 use super::attempt::{Context, Draft};
 use super::counts;
-use crate::offline_counter::ClosedReason;
+use crate::offline_state::{ClosedReason, MAX_OFFLINE_QUEUE_COUNT};
 use crate::queue::check_view;
 use crate::refusal::{AdmissionError, Refusal};
 use crate::replica::Replica;
 use crate::store::Store;
 use crate::view::View;
-
-/// The most entries that wait in the queue of an offline counter.
-pub const MAX_OFFLINE_QUEUE_COUNT: usize = 10_000;
 
 impl Replica {
     /// Returns the entry for `draft`, which has `is_offline` or an `offline_tag`.

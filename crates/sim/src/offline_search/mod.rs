@@ -15,8 +15,8 @@ use serde_json::{Value, json};
 use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Scheme, SecretKey};
 use slotledger_http_api::Role;
 use slotledger_ledger::{
-    Batch, Block, Card, Catalog, Category, Certificate, CertifiedBlock, CollectionPolicy, Entry, Genesis,
-    GenesisParameters, HouseholdEntry, Item, Ledger, MovementKind, Operation, Proposal, ProvenKey, Registration,
+    Batch, Block, Card, Catalog, Category, Certificate, CertifiedBlock, CollectionPolicy, DateReport, Entry, Genesis,
+    GenesisParameters, HouseholdEntry, Issue, Item, Ledger, MovementKind, Operation, Proposal, ProvenKey, Registration,
 };
 use slotledger_replica::{HostClock, Refusal, Submission, SubmissionState};
 
@@ -193,7 +193,10 @@ impl World {
                         handover.is_too_late = self.day > handover.day + 31;
                     }
                 }
-                (Entry::Issue { beneficiary: slotledger_ledger::Beneficiary::Household(card), lines }, Some(id)) => {
+                (
+                    Entry::Issue(Issue { beneficiary: slotledger_ledger::Beneficiary::Household(card), lines }),
+                    Some(id),
+                ) => {
                     // A restored disk may have the scan, and not the withdrawal that has already committed.
                     self.withdrawn_ids.retain(|_, scan_id| *scan_id != id || !self.missed_scan_ids.contains(&id));
                     let (day, quantity) = (self.day, lines[0].quantity);
@@ -247,7 +250,9 @@ impl World {
 
     fn start_day(&mut self, day: u16) {
         (self.day, self.step_count) = (day, 0);
-        let report = Entry::Calendar { date: self.genesis_ledger.date().add_days(day) }.encode().unwrap();
+        let report = Entry::DateReport(DateReport::Calendar { date: self.genesis_ledger.date().add_days(day) })
+            .encode()
+            .unwrap();
         self.commit_block((DEPOT_COUNT..NODE_COUNT).map(|depot| (depot, vec![(report.clone(), None)])).collect());
     }
 

@@ -4,7 +4,9 @@ mod host;
 mod steps;
 
 use slotledger_crypto::{NodeIndex, SecretKey};
-use slotledger_ledger::{Beneficiary, Category, EncodedEntry, Entry, Genesis, GenesisParameters, Item, Line, Officers};
+use slotledger_ledger::{
+    Beneficiary, Category, EncodedEntry, Entry, Genesis, GenesisParameters, Issue, Item, Line, Officers,
+};
 
 pub use self::{
     host::{Disk, Host},
@@ -31,5 +33,5 @@ pub fn create_genesis(rule_version: u32) -> Genesis {
 
 pub fn create_issue(card: u64) -> EncodedEntry {
     let lines = vec![Line { item: 0, quantity: 1, lot: None }];
-    Entry::Issue { beneficiary: Beneficiary::Household(card), lines }.encode().unwrap()
+    Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), lines }).encode().unwrap()
 }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use slotledger_crypto::NodeIndex;
 
-use crate::rules::{Executor, date_corrections::MAX_RETENTION_STEP_DAYS};
 use crate::{
-    AdminError, Block, Date, EncodedEntry, Entry,
-    state::{CalendarRecord, CorrectedReport, DateCorrection, RecordedDate, Settings},
+    AdminError, Date,
+    rules::{Executor, date_corrections::MAX_RETENTION_STEP_DAYS},
+    state::{CalendarRecord, DateCorrection, Settings},
 };
 
 impl Settings {
@@ -56,35 +56,7 @@ impl Settings {
 }
 
 impl Executor<'_> {
-    /// Returns the calendar entry that `depot` must submit if its own date is `date`: a report of a date after the
-    /// ledger's, the withdrawal of a report that is no longer true, or the confirmation of a date that was set back.
-    pub fn create_legacy_date_report(&self, depot: NodeIndex, date: Date) -> Option<EncodedEntry> {
-        let is_confirmation = date <= self.globals.date && self.needs_confirmation(depot);
-        let CalendarRecord { reports } = self.transaction.get(()).unwrap_or_default();
-        (is_confirmation || reports.get(&depot).copied() != (date > self.globals.date).then_some(date))
-            .then(|| Entry::Calendar { date }.encode().expect("every calendar entry is valid"))
-    }
-
-    /// Counts the block's date reports before its other entries, so that the first block after an outage has the new
-    /// date. A restart may have corrected the depot's clock, so a boot entry withdraws its report.
-    pub(in crate::rules) fn record_legacy_date_reports(&mut self, block: &Block) {
-        for (depot, entry) in block.iter_entries().filter(|(_, entry)| entry.affects_date()) {
-            let date = match entry.decode() {
-                Entry::Calendar { date } => date,
-                Entry::CorrectedCalendar { .. } if !self.has_version_3_rules() => continue,
-                Entry::CorrectedCalendar { date } => {
-                    self.transaction.put(depot, &CorrectedReport(RecordedDate::new(date, self.settings.get_epoch())));
-                    date
-                }
-                Entry::Boot { .. } => Date::default(),
-                _ => continue,
-            };
-            self.record_confirmation(depot, date);
-            self.record_legacy_date_report(depot, date);
-        }
-    }
-
-    pub(in crate::rules) fn record_legacy_date_report(&mut self, depot: NodeIndex, date: Date) {
+    pub fn record_legacy_date_report(&mut self, depot: NodeIndex, date: Date) {
         let mut record: CalendarRecord = self.transaction.get(()).unwrap_or_default();
         record.reports.insert(depot, date);
         self.advance_legacy_date(record);
@@ -93,7 +65,7 @@ impl Executor<'_> {
     /// Advances the agreed date to the latest one that half of the members have reached.
     ///
     /// Half is more than the faulty members, who thus cannot advance the date, and at most the honest ones, who thus can.
-    pub(in crate::rules) fn advance_legacy_date(&mut self, mut record: CalendarRecord) {
+    pub fn advance_legacy_date(&mut self, mut record: CalendarRecord) {
         let members = self.committee.members();
         record.reports.retain(|&depot, _| members.contains(depot));
         let mut dates: Vec<Date> = record.reports.values().copied().collect();

@@ -13,7 +13,7 @@ const MAX_CANCELLED_ARRIVALS: usize = 16;
 
 impl Executor<'_> {
     /// Records the last count that only seems to include `cargos`, because it precedes their new `shipment`.
-    pub(in crate::rules) fn record_preceding_count(&mut self, shipment: &Shipment, cargos: &[Cargo]) {
+    pub fn record_preceding_count(&mut self, shipment: &Shipment, cargos: &[Cargo]) {
         if let Some(sequence) = self.find_receiver_count(shipment, cargos) {
             self.transaction.put((self.depot, self.depot_record.next_sequence), &PrecedingCount(sequence));
         }
@@ -21,7 +21,7 @@ impl Executor<'_> {
 
     /// Records that the depot takes back `cargos` of its `shipment`, unless the receiver may have counted them after its
     /// entry `after_sequence`.
-    pub(in crate::rules) fn cancel_arrivals(
+    pub fn cancel_arrivals(
         &mut self,
         shipment: &Shipment,
         cargos: &[Cargo],
@@ -50,7 +50,7 @@ impl Executor<'_> {
     }
 
     /// Records that the depot's `cargos` are in transit to `receiver` again.
-    pub(in crate::rules) fn reopen_arrivals(&mut self, receiver: NodeIndex, cargos: &[Cargo]) {
+    pub fn reopen_arrivals(&mut self, receiver: NodeIndex, cargos: &[Cargo]) {
         for &Cargo { waybill, item, .. } in cargos {
             if let Some(CancelledArrivals(mut arrivals)) = self.transaction.get((receiver, item)) {
                 arrivals.retain(|arrival| (arrival.sender, arrival.waybill) != (self.depot, waybill));

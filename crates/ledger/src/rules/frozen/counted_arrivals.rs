@@ -38,7 +38,7 @@ pub(super) struct Arrival {
 impl Executor<'_> {
     /// Returns the sequence number of a count that may have taken `cargos` of `sender`'s waybill of `sent_on` into
     /// stock, unless the executing entry denies that. `allows_recount` is as in [`Self::find_counted_arrival`].
-    pub(in crate::rules) fn find_counted_cargo(
+    pub fn find_counted_cargo(
         &self,
         sender: NodeIndex,
         sent_on: Date,

@@ -62,7 +62,7 @@ impl CountRecord {
 }
 
 impl Executor<'_> {
-    pub(in crate::rules) fn execute_frozen_count(
+    pub fn execute_frozen_count(
         &mut self,
         line: &Line,
         book_quantity: Option<u64>,
@@ -120,7 +120,7 @@ impl Executor<'_> {
         Ok(())
     }
 
-    pub(in crate::rules) fn undo_frozen_count(
+    pub fn undo_frozen_count(
         &mut self,
         sequence: u64,
         item: ItemIndex,
@@ -148,7 +148,7 @@ impl Executor<'_> {
 
     /// Rejects the reversal of entry `sequence`, which would add `parcels` to the stock if `is_increase` and otherwise
     /// remove them, if a later count of one of their lots may have made that change.
-    pub(in crate::rules) fn check_not_counted(
+    pub fn check_not_counted(
         &self,
         sequence: u64,
         item: ItemIndex,
@@ -173,7 +173,7 @@ impl Executor<'_> {
 
     /// The first rule version recorded only the direction of a count, so any such count may have corrected the entry.
     /// From version 3, [`Self::check_not_counted`] covers those counts.
-    pub(in crate::rules) fn check_not_counted_by_legacy_rules(
+    pub fn check_not_counted_by_legacy_rules(
         &self,
         sequence: u64,
         item: ItemIndex,

@@ -117,7 +117,7 @@ impl Executor<'_> {
     }
 
     /// Returns whether `depot` must report its own date although that is not after the ledger's.
-    pub(in crate::rules) fn needs_confirmation(&self, depot: NodeIndex) -> bool {
+    pub fn needs_confirmation(&self, depot: NodeIndex) -> bool {
         let history = self.get_date_history();
         history.open_set_backs.last().is_some_and(|set_back| set_back.to == self.globals.date)
             && !self.is_set_back_confirmed(&history)
@@ -125,7 +125,7 @@ impl Executor<'_> {
     }
 
     /// `date` is the default for a boot entry, which confirms nothing.
-    pub(in crate::rules) fn record_confirmation(&mut self, depot: NodeIndex, date: Date) {
+    pub fn record_confirmation(&mut self, depot: NodeIndex, date: Date) {
         if date != Date::default() && date <= self.globals.date && self.needs_confirmation(depot) {
             let mut history = self.get_date_history();
             history.confirming_depots.insert(depot);

@@ -38,7 +38,7 @@ impl Setting {
 impl Executor<'_> {
     /// Stores the [`UpgradeRecord`], and drops the operations whose meaning is unknown, while officers still have time to
     /// propose them again. It must be the first step of a block.
-    pub(in crate::rules) fn record_upgrade(&mut self) {
+    pub fn record_upgrade(&mut self) {
         let Some(record) = self.create_upgrade_record() else { return };
         self.transaction.put((), &record);
         for (id, ScheduledProposal(proposal)) in Vec::from_iter(self.transaction.scan((0, 0)..=(u64::MAX, u32::MAX))) {

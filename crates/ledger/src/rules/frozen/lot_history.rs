@@ -17,7 +17,7 @@ fn iter_lots(parcels: &[Parcel]) -> impl Iterator<Item = &Lot> {
 
 impl Executor<'_> {
     /// Records the start of the history in the first block of rule version 3.
-    pub(in crate::rules) fn start_lot_history(&mut self) {
+    pub fn start_lot_history(&mut self) {
         if self.has_version_3_rules() && self.transaction.get_size::<LotHistoryStart>(()) == 0 {
             self.transaction.put((), &self.get_lot_history_start());
         }

@@ -51,7 +51,7 @@ impl Executor<'_> {
     }
 
     /// Records the executing boot entry, unless it is the depot's first.
-    pub(in crate::rules) fn record_restart(&mut self) {
+    pub fn record_restart(&mut self) {
         if self.has_version_3_rules() && self.depot_record.next_sequence > 0 {
             self.transaction.put(self.depot, &LastRestart(self.get_ledger_date()));
         }

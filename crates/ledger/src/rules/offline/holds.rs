@@ -5,9 +5,8 @@
 
 use slotledger_crypto::NodeIndex;
 
-use super::{CollectionPolicy, MAX_OFFLINE_DAYS};
 use crate::{
-    CardNumber, Date, Line, Rejection,
+    CardNumber, CollectionPolicy, Date, Line, MAX_OFFLINE_DAYS, Rejection,
     rules::Executor,
     state::{
         ChangeId, HoldLink, Household, HouseholdHold, HouseholdStatus, MemberChange, Notice, OfflineDepot, SizeChange,
@@ -67,12 +66,7 @@ impl Executor<'_> {
     }
 
     /// Rejects an issue of `lines` to `household` of `card` if its home or a hold forbids that.
-    pub(in crate::rules) fn check_collection(
-        &self,
-        card: CardNumber,
-        household: &Household,
-        lines: &[Line],
-    ) -> Result<(), Rejection> {
+    pub fn check_collection(&self, card: CardNumber, household: &Household, lines: &[Line]) -> Result<(), Rejection> {
         let (settings, other_home) =
             (self.get_offline_settings(), household.get_home_depot().filter(|&it| it != self.depot));
         let is_home_only = settings.collection == CollectionPolicy::HomeDepot;
@@ -124,7 +118,7 @@ impl Executor<'_> {
     }
 
     /// Deletes the depot's holds up to `height`.
-    pub(super) fn release_holds(&mut self, height: u32) {
+    pub fn release_holds(&mut self, height: u32) {
         let links = self.transaction.scan::<HoldLink>((self.depot, (0, 0))..=(self.depot, (height, CardNumber::MAX)));
         for ((depot, (height, first_card)), _) in Vec::from_iter(links) {
             self.delete_hold(first_card, depot, height);

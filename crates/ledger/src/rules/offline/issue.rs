@@ -25,7 +25,7 @@ pub(super) struct Collection {
 }
 
 impl Executor<'_> {
-    pub(super) fn execute_offline_issue(
+    pub fn execute_offline_issue(
         &mut self,
         number: CardNumber,
         lines: &[Line],

@@ -10,41 +10,13 @@ mod overdraws;
 mod tags;
 mod withdrawal;
 
-use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use super::Executor;
 use crate::{
-    Beneficiary, Date, Entry, OfflineTag, Rejection,
+    CollectionPolicy, Date,
     state::{Notice, OfflineDepot, OfflineSettings, State},
 };
-
-/// The offline counter closes this many days after the date of its node's last committed block.
-pub const MAX_OFFLINE_DAYS: u16 = 14;
-
-/// Where a household collects.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    strum::Display,
-    strum::EnumString,
-    utoipa::ToSchema,
-)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
-pub enum CollectionPolicy {
-    /// At any depot.
-    #[default]
-    AnyDepot,
-    /// Only at its home depot, if it has one.
-    HomeDepot,
-}
 
 impl OfflineSettings {
     pub(super) fn has_ever_been_enabled(&self) -> bool {
@@ -63,7 +35,7 @@ impl Executor<'_> {
         self.transaction.get(()).unwrap_or_default()
     }
 
-    fn get_offline_depot(&self, depot: NodeIndex) -> OfflineDepot {
+    pub fn get_offline_depot(&self, depot: NodeIndex) -> OfflineDepot {
         self.transaction.get(depot).unwrap_or_default()
     }
 
@@ -94,7 +66,7 @@ impl Executor<'_> {
         }
     }
 
-    fn create_notice(&self) -> Notice {
+    pub fn create_notice(&self) -> Notice {
         Notice { height: u32::try_from(self.height).unwrap_or(u32::MAX), date: self.globals.date }
     }
 
@@ -110,33 +82,6 @@ impl Executor<'_> {
         let notices = [settings.lifting, settings.disabling, settings.set_back];
         record.hold_height > record.acknowledged_height
             || notices.into_iter().any(|notice| record.select_unacknowledged(notice).is_some())
-    }
-
-    pub(super) fn execute_acknowledgement(&mut self, height: u32) {
-        let record = self.get_offline_depot(self.depot);
-        // No node has the state of the executing block, whose later entries may still make changes.
-        let acknowledged_height = height.min(self.create_notice().height - 1);
-        if acknowledged_height > record.acknowledged_height {
-            self.transaction.put(self.depot, &OfflineDepot { acknowledged_height, ..record });
-            self.release_holds(acknowledged_height);
-        }
-    }
-
-    /// Executes the entry of the offline counter with `tag`. `execute_live` executes it as any other entry.
-    pub(super) fn execute_offline_entry(
-        &mut self,
-        entry: Entry,
-        tag: OfflineTag,
-        execute_live: impl FnOnce(&mut Self, Entry) -> Result<(), Rejection>,
-    ) -> Result<(), Rejection> {
-        self.record_tag(tag)?;
-        match (entry, tag.withdrawal) {
-            (Entry::Issue { beneficiary: Beneficiary::Household(card), lines }, _) => {
-                self.execute_offline_issue(card, &lines, tag.base_height)
-            }
-            (Entry::Reverse { sequence, .. }, Some(withdrawal)) => self.execute_withdrawal(sequence, withdrawal),
-            (entry, _) => execute_live(self, entry),
-        }
     }
 
     /// Returns the state that a block without entries would have if the date advanced to `date`.

@@ -8,7 +8,8 @@ use crate::{
     CardNumber, Date, ItemIndex,
     rules::{
         Executor,
-        registration::{Family, Stage, clamp_quantity},
+        allowances::clamp_quantity,
+        registration::{Family, Stage},
     },
     state::{Household, Overdraw, Overdraws},
 };
@@ -77,12 +78,7 @@ impl Executor<'_> {
 
     /// Lowers each overdraw of `item` in the period of `date` by what the refund from `old_household` to `new_household`
     /// has freed for its persons.
-    pub(in crate::rules) fn refund_overdraws(
-        &mut self,
-        [old_household, new_household]: [&Household; 2],
-        item: ItemIndex,
-        date: Date,
-    ) {
+    pub fn refund_overdraws(&mut self, [old_household, new_household]: [&Household; 2], item: ItemIndex, date: Date) {
         let first_card = new_household.first_card.filter(|_| self.get_offline_settings().has_ever_been_enabled());
         let Some((first_card, period)) = first_card.zip(self.get_period(item, date)) else { return };
         let load_family = |executor: &Self, it| executor.load_family((first_card, it), item, date, period.end);

@@ -20,7 +20,7 @@ impl Executor<'_> {
     }
 
     /// Records `tag`, unless an entry of the depot with that tag was applied or may have been.
-    pub(super) fn record_tag(&mut self, tag: OfflineTag) -> Result<(), Rejection> {
+    pub fn record_tag(&mut self, tag: OfflineTag) -> Result<(), Rejection> {
         let (group, bit) = get_position(tag);
         let (BookedTags(bits), mut record) =
             (self.transaction.get((self.depot, group)).unwrap_or_default(), self.get_offline_depot(self.depot));

@@ -3,7 +3,7 @@
 use slotledger_crypto::NodeIndex;
 
 use crate::{
-    EncodedEntry, MovementKind, Rejection, Withdrawal,
+    MovementKind, Rejection, Withdrawal,
     rules::Executor,
     state::{SystemEntries, UndoRecord},
 };
@@ -17,18 +17,8 @@ impl Executor<'_> {
             .fold(predicted_sequence, |sequence, other| sequence.saturating_add((other <= sequence).into()))
     }
 
-    /// Books the tag of a withdrawal that has found no scan. A copy could otherwise find a later issue at that position.
-    pub(in crate::rules) fn consume_withdrawal_tag(&mut self, entry: &EncodedEntry) {
-        let tag = entry.get_offline_tag().expect("only a withdrawal finds nothing to withdraw");
-        self.record_tag(tag).expect("the tag was accepted before the rollback");
-    }
-
     /// Reverses the issue that would have had `predicted_sequence` if no generated entry had overtaken it.
-    pub(super) fn execute_withdrawal(
-        &mut self,
-        predicted_sequence: u64,
-        withdrawal: Withdrawal,
-    ) -> Result<(), Rejection> {
+    pub fn execute_withdrawal(&mut self, predicted_sequence: u64, withdrawal: Withdrawal) -> Result<(), Rejection> {
         let sequence = self.shift_withdrawn_sequence(self.depot, predicted_sequence, withdrawal);
         let Some(UndoRecord::Issue(handover) | UndoRecord::Basket(handover)) =
             self.transaction.get((self.depot, sequence))

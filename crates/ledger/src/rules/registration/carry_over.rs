@@ -1,9 +1,9 @@
 //! The part of a household's collections that follows the persons who leave it, and the order of collections and moves.
 
-use super::family::{Family, clamp_quantity};
+use super::family::Family;
 use crate::{
     CardNumber, Date, ItemIndex,
-    rules::{Allowance, Executor},
+    rules::{Allowance, Executor, allowances::clamp_quantity},
     state::{Household, MemberChange, Usage},
 };
 
@@ -23,7 +23,7 @@ impl Executor<'_> {
 
     /// Returns whether a late issue of `quantity` to `household` on `date` exceeds the present allowance of any
     /// household that bears a part of it, or `None` if no persons have moved.
-    pub(in crate::rules) fn is_family_overdrawn(
+    pub fn is_family_overdrawn(
         &self,
         household: &Household,
         item: ItemIndex,
@@ -49,7 +49,7 @@ impl Executor<'_> {
     }
 
     /// Returns the number of persons who have left `household` from `date` on.
-    pub(in crate::rules) fn count_departed_members(&self, household: &Household, date: Date) -> u64 {
+    pub fn count_departed_members(&self, household: &Household, date: Date) -> u64 {
         let departures = self.list_moves(household).into_iter().filter(|it| it.get_source() == household.first_card);
         departures.filter(|change| self.get_change_date(change) >= date).map(|change| u64::from(change.size)).sum()
     }

@@ -16,7 +16,7 @@ const MAX_ORDINAL: u16 = 0xfe;
 
 impl Executor<'_> {
     /// Sets the size of the registered `household` of `card`, and returns its first card.
-    pub(super) fn resize_household(&mut self, card: CardNumber, mut household: Household, new_size: u8) -> CardNumber {
+    pub fn resize_household(&mut self, card: CardNumber, mut household: Household, new_size: u8) -> CardNumber {
         if let HouseholdStatus::Registered { size, .. } = &mut household.status {
             *size = new_size;
         }
@@ -26,7 +26,7 @@ impl Executor<'_> {
     }
 
     /// Takes up to `size` persons, who join the household `target`, from the household that holds or held `card`.
-    pub(super) fn remove_members(&mut self, card: CardNumber, size: u8, target: CardNumber) -> Option<Departure> {
+    pub fn remove_members(&mut self, card: CardNumber, size: u8, target: CardNumber) -> Option<Departure> {
         let (card, household) = self.find_former_holder(card)?;
         let (old_size, source_ordinal) = (household.get_size(), self.compute_next_ordinal(&household));
         let target_ordinal = self.find_former_holder(target).map_or(1, |(_, it)| self.compute_next_ordinal(&it));
@@ -47,7 +47,7 @@ impl Executor<'_> {
     }
 
     /// Numbers `change`, charges its depot and lists it under its households. The caller stores it.
-    pub(super) fn link_change(&mut self, change: &MemberChange) -> ChangeId {
+    pub fn link_change(&mut self, change: &MemberChange) -> ChangeId {
         let NextChangeId(id) = self.transaction.get(()).unwrap_or_default();
         self.transaction.put((), &NextChangeId(id + 1));
         self.charge_card_quota_of(change.depot);
@@ -82,7 +82,7 @@ impl Executor<'_> {
     }
 
     /// Deletes the oldest settled changes that no kept collection precedes, at most twice `entry_count`.
-    pub(in crate::rules) fn delete_expired_changes(&mut self, entry_count: usize) {
+    pub fn delete_expired_changes(&mut self, entry_count: usize) {
         let mut changes = self.parent.scan::<SettledChange>(0..=ChangeId::MAX).take(2 * entry_count).peekable();
         if changes.peek().is_none() {
             return;
@@ -97,7 +97,7 @@ impl Executor<'_> {
     }
 
     /// Returns the earliest date of a change that a kept collection of any item may precede.
-    pub(super) fn get_change_retention_start(&self) -> Date {
+    pub fn get_change_retention_start(&self) -> Date {
         let has_offline_issues = self.get_offline_settings().has_ever_been_enabled();
         let starts = (0..).zip(&self.catalog.items).map(|(item, _)| {
             let start = self.get_retention_start(item);
@@ -132,7 +132,7 @@ impl Executor<'_> {
 
     /// Returns the present card of the household in which the persons of `card` lived on `date`: another one if all of them
     /// had left by then.
-    pub(in crate::rules) fn follow_members(&self, mut card: CardNumber, date: Date) -> CardNumber {
+    pub fn follow_members(&self, mut card: CardNumber, date: Date) -> CardNumber {
         let mut min_id = 0;
         while let Some(household) = self.get_household(card).filter(|it| it.get_size() == 0 || !it.is_registered())
             && let Some(first_card) = household.first_card
@@ -153,7 +153,7 @@ impl Executor<'_> {
 
     /// Returns the changes that connect households to the one with `first_card`: those from `start` on, and with
     /// `includes_provisional` the older provisional ones.
-    pub(in crate::rules) fn list_family_changes(
+    pub fn list_family_changes(
         &self,
         first_card: CardNumber,
         start: Date,

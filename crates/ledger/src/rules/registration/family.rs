@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use crate::{
     CardNumber, Collection, Date, ItemIndex,
-    rules::{Allowance, Executor},
+    rules::{Allowance, Executor, allowances::clamp_quantity},
     state::{ChangeId, Departure, Household, MemberChange, Overdraw, Usage},
 };
 
@@ -79,10 +79,6 @@ impl Family {
     pub(super) fn get_last_stage(&self, first_card: CardNumber) -> Stage {
         Stage { first_card, end_index: self.moves.len() }
     }
-}
-
-pub(in crate::rules) fn clamp_quantity(quantity: i128) -> u64 {
-    quantity.clamp(0, u64::MAX.into()) as u64
 }
 
 impl Executor<'_> {

@@ -2,30 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
 use crate::{
-    AdminError, Card, CardNumber, Date, Rejection,
+    AdminError, Card, CardNumber, ChangeReference, Date,
     rules::Executor,
     state::{
         ChangeId, Departure, HouseholdStatus, MemberChange, MergedHousehold, ProvisionalChange, SettledChange,
         UndoRecord,
     },
 };
-
-/// A provisional change as officers read and sign it. It names no change unless every field is the ledger's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct ChangeReference {
-    /// The change's number among those of all depots.
-    pub id: u64,
-    /// The first card of the household that the persons have entered.
-    pub household: Card,
-    /// The number of persons.
-    pub size: u8,
-    /// The first card of the household that they have left, unless they were newly registered.
-    pub source: Option<Card>,
-}
 
 /// Returns whether `later` has moved persons whom `earlier` may have brought, or into a household that it created.
 fn is_dependent(later: &MemberChange, earlier: &MemberChange) -> bool {
@@ -99,26 +85,6 @@ impl Executor<'_> {
         has_changes
     }
 
-    pub(in crate::rules) fn reverse_change(&mut self, sequence: u64, id: ChangeId) -> Result<(), Rejection> {
-        let ProvisionalChange(change) = self.transaction.get(id).ok_or(Rejection::NotProvisional(sequence))?;
-        let (card, household) = self.find_former_holder(change.target).ok_or(Rejection::NotProvisional(sequence))?;
-        if self.iter_dependents(id, change).next().is_some() {
-            return Err(Rejection::HouseholdChanged(self.get_card(card)));
-        }
-        // A reversal must not end the officers' suspension.
-        if household.get_size() == 0 {
-            return Err(Rejection::SuspendedCard(self.get_card(card)));
-        }
-        // The same persons could otherwise be registered on another card, and collect again.
-        let mut allowances =
-            (0..).zip(&self.catalog.items).filter_map(|(item, _)| self.get_allowance(&household, item));
-        if change.departure.is_none() && allowances.any(|allowance| allowance.used > 0) {
-            return Err(Rejection::HouseholdHasCollected(self.get_card(card)));
-        }
-        self.undo_change(id, &change, false);
-        Ok(())
-    }
-
     /// Returns whether a provisional change has brought persons into the household with `first_card`.
     pub fn is_provisional(&self, first_card: CardNumber) -> bool {
         self.iter_provisional_changes(first_card).any(|(_, change)| change.target == first_card)
@@ -148,7 +114,11 @@ impl Executor<'_> {
         Ok(changes)
     }
 
-    fn iter_dependents(&self, id: ChangeId, change: MemberChange) -> impl Iterator<Item = (ChangeId, MemberChange)> {
+    pub fn iter_dependents(
+        &self,
+        id: ChangeId,
+        change: MemberChange,
+    ) -> impl Iterator<Item = (ChangeId, MemberChange)> {
         let others = self.iter_provisional_changes(change.target);
         others.filter(move |(other_id, other)| *other_id > id && is_dependent(other, &change))
     }
@@ -171,7 +141,7 @@ impl Executor<'_> {
         }
     }
 
-    fn undo_change(&mut self, id: ChangeId, change: &MemberChange, suspends_card: bool) {
+    pub fn undo_change(&mut self, id: ChangeId, change: &MemberChange, suspends_card: bool) {
         self.settle_change(id, change);
         let Some((_, household)) = self.find_former_holder(change.target) else { return };
         // Officers may have changed the size since, or suspended the card.

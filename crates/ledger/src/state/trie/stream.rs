@@ -15,7 +15,6 @@ use super::{
     Body, CHILD_COUNT, DIGIT_BITS, Key, MAX_LEAF_RECORDS, Node, Records, Trie, Write, fits_in_leaf, hash_children,
     write_records,
 };
-use crate::CheckpointError;
 use crate::state::Household;
 
 /// The uncompressed bytes of leaves after which a unit ends. Larger units need fewer hashes, and lose more to one wrong
@@ -28,6 +27,15 @@ const MAX_VALUE_BYTES: usize = 768 * 1024;
 const MAX_DEPTH: u32 = Key::BITS / DIGIT_BITS;
 /// A unit starts with its length, little-endian.
 const LENGTH_BYTES: usize = 3;
+
+/// A unit of the stream is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum UnitError {
+    #[error("a unit of the state stream exceeds the size limit")]
+    Oversized,
+    #[error("a unit of the state stream does not match the state root")]
+    Invalid,
+}
 
 /// The kinds of value that the model predicts separately.
 #[derive(Clone, Copy)]
@@ -149,7 +157,7 @@ impl Trie {
                 budget_bytes: UNIT_BUDGET_BYTES,
                 deferred_nodes: Vec::new(),
             };
-            let create_size_error = || io::Error::new(io::ErrorKind::InvalidData, CheckpointError::OversizedUnit);
+            let create_size_error = || io::Error::new(io::ErrorKind::InvalidData, UnitError::Oversized);
             while let Some(node) = frontier.pop_if(|_| unit.budget_bytes > 0) {
                 unit.encode_node(node).ok_or_else(create_size_error)?;
             }
@@ -225,7 +233,7 @@ impl StreamDecoder {
 
     /// Verifies and adds the unit at the start of `bytes`, and returns its size, or `None` if `bytes` end within it or
     /// the trie is complete. An error changes nothing.
-    pub fn decode_unit(&mut self, bytes: &[u8]) -> Result<Option<usize>, CheckpointError> {
+    pub fn decode_unit(&mut self, bytes: &[u8]) -> Result<Option<usize>, UnitError> {
         let Some((&[low, middle, high], bytes)) =
             bytes.split_first_chunk::<LENGTH_BYTES>().filter(|_| !self.frontier.is_empty())
         else {
@@ -233,7 +241,7 @@ impl StreamDecoder {
         };
         let length = u32::from_le_bytes([low, middle, high, 0]) as usize;
         if length > MAX_UNIT_BYTES {
-            return Err(CheckpointError::OversizedUnit);
+            return Err(UnitError::Oversized);
         }
         let Some(bytes) = bytes.get(..length) else { return Ok(None) };
         let mut unit = UnitDecoder {
@@ -246,12 +254,12 @@ impl StreamDecoder {
         let mut remaining_hashes = &self.frontier[..];
         while let (Some((expected_hash, rest)), 1..) = (remaining_hashes.split_last(), unit.budget_bytes) {
             if unit.decode_node(0).as_ref() != Some(expected_hash) {
-                return Err(CheckpointError::InvalidUnit);
+                return Err(UnitError::Invalid);
             }
             remaining_hashes = rest;
         }
         if !unit.coder.is_at_end() {
-            return Err(CheckpointError::InvalidUnit);
+            return Err(UnitError::Invalid);
         }
         self.frontier.truncate(remaining_hashes.len());
         self.frontier.extend(unit.deferred_hashes.iter().rev());

@@ -13,8 +13,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Batch, Block, Card, CardStatus, Entry, EntryKind, Execution, GenesisParameters, LotView, MovementKind, Operation,
-    Proposal, QueuePreview, Registration, RegistrationPolicy,
+    Batch, Block, Boot, Card, CardStatus, DateReport, Entry, EntryKind, Execution, GenesisParameters, LotView,
+    MovementKind, Operation, Proposal, QueuePreview, Registration, RegistrationPolicy, Reverse,
 };
 use strum::{VariantArray, VariantNames};
 
@@ -87,14 +87,17 @@ impl Comparison {
         match self.generator.rng.random_range(0..50) {
             0 | 1 => {
                 for depot in ledger.committee().members().iter().skip(day_count.into()) {
-                    self.submit_entry(depot, &Entry::Calendar { date: ledger.date().add_days(8 - day_count) });
+                    self.submit_entry(
+                        depot,
+                        &Entry::DateReport(DateReport::Calendar { date: ledger.date().add_days(8 - day_count) }),
+                    );
                 }
                 // Without open reports, a change of the committee leaves the date alone.
                 ledger
                     .committee()
                     .members()
                     .iter()
-                    .for_each(|depot| _ = self.submit_entry(depot, &Entry::Boot { boot_id: 1 }));
+                    .for_each(|depot| _ = self.submit_entry(depot, &Entry::Boot(Boot { boot_id: 1 })));
             }
             2 => {
                 let (expected_views, date) = (self.get_views(), ledger.date());
@@ -102,9 +105,11 @@ impl Comparison {
                     if day_count < 4 { self.model.start_date } else { date.add_days(day_count * day_count * 8) };
                 let members = ledger.committee().members();
                 self.commit_operation(Operation::SetDate(wrong_date), 0);
-                self.fixture.commit_entries(members.iter().map(|depot| (depot, Entry::Calendar { date })));
+                self.fixture.commit_entries(
+                    members.iter().map(|depot| (depot, Entry::DateReport(DateReport::Calendar { date }))),
+                );
                 self.commit_operation(Operation::SetDate(date), 0);
-                self.fixture.commit_entries(members.iter().map(|depot| (depot, Entry::Boot { boot_id: 1 })));
+                self.fixture.commit_entries(members.iter().map(|depot| (depot, Entry::Boot(Boot { boot_id: 1 }))));
                 assert_eq!(self.get_views(), expected_views, "after {wrong_date} was corrected to {date}");
             }
             9 if !self.model.joining_depots.is_empty() => self.report_readiness(),
@@ -142,13 +147,12 @@ impl Comparison {
     /// Submits `entry`, and sometimes checks that an immediate reversal restores everything.
     fn submit_and_reverse(&mut self, depot: u16, entry: &Entry) {
         // A household that was over its limit passes the excess to those who go back, so the model checks that reversal.
-        let is_reversed = matches!(entry, Entry::CorrectExpiry { .. }) || self.generator.rng.random_bool(0.2);
+        let is_reversed = matches!(entry, Entry::CorrectExpiry(_)) || self.generator.rng.random_bool(0.2);
         let (expected_views, sequence) =
             (is_reversed.then(|| self.get_views()), self.fixture.ledger.get_next_sequence(depot));
-        if self.submit_entry(depot, entry) && is_reversed && !matches!(entry, Entry::Reverse { .. } | Entry::Message(_))
-        {
-            let is_applied =
-                self.submit_entry(depot, &Entry::Reverse { sequence, reason: None, ignores_later_counts: false });
+        if self.submit_entry(depot, entry) && is_reversed && !matches!(entry, Entry::Reverse(_) | Entry::Message(_)) {
+            let is_applied = self
+                .submit_entry(depot, &Entry::Reverse(Reverse { sequence, reason: None, ignores_later_counts: false }));
             if !matches!(entry, Entry::Household(_)) {
                 assert!(is_applied, "{entry:?}");
                 assert_eq!(Some(self.get_views()), expected_views, "{entry:?}");
@@ -173,7 +177,7 @@ impl Comparison {
         // No count reflects any entry here. `count_model` has the entries that are reclassified.
         let mut request = self.fixture.ledger.describe_entry(&entry.encode().unwrap());
         request.ignore_later_counts =
-            !entry.get_lines().is_empty() || matches!(entry, Entry::Reverse { .. } | Entry::Return { .. });
+            !entry.get_lines().is_empty() || matches!(entry, Entry::Reverse(_) | Entry::Return(_));
         request.has_unbooked_documents = (request.kind == EntryKind::Count).then_some(false);
         let encoded_entry = match QueuePreview::new(&self.fixture.ledger, depot).prepare_entry(&request, &[][..]) {
             Ok(entry) => entry,

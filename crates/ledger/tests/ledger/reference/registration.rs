@@ -107,7 +107,7 @@ impl Model {
         for (index, change) in self.changes.iter().enumerate() {
             let Some(source) = change.source else { continue };
             let is_later = |sequence: u64, Collection { depot, date }| {
-                let is_late = matches!(self.entries.get(&(depot, sequence)), Some((Entry::LateIssue { .. }, _)));
+                let is_late = matches!(self.entries.get(&(depot, sequence)), Some((Entry::LateIssue(_), _)));
                 !(change.earlier_issues.contains(&(depot, sequence)) || is_late && date <= change.date)
             };
             let mut later = self.households[source].clone();

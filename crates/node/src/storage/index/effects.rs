@@ -3,7 +3,7 @@
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::SubmissionNumber;
-use slotledger_ledger::{Date, Entry, Movement, Outcome, ReasonCode};
+use slotledger_ledger::{Date, Entry, Movement, Outcome, ReasonCode, Reverse};
 use slotledger_replica::Submission;
 
 use crate::storage::copies::select_twice;
@@ -67,7 +67,7 @@ pub fn insert_reversal(
     sequence: u64,
     height: u64,
 ) -> Result<(), StorageFault> {
-    if let (&Entry::Reverse { sequence: target, reason, .. }, Outcome::Applied) = (entry, outcome) {
+    if let (&Entry::Reverse(Reverse { sequence: target, reason, .. }), Outcome::Applied) = (entry, outcome) {
         let data = encode_value(&target.to_le_bytes(), &Reversal { sequence, height, reason });
         let statement = "INSERT INTO reversals VALUES (?1, ?2, ?3)
              ON CONFLICT DO UPDATE SET height = ?2, data = ?3 WHERE ?2 < height";
@@ -106,7 +106,7 @@ mod tests {
         connection.execute_batch(include_str!("../migrations/version_2.sql")).unwrap();
         connection.execute_batch("CREATE INDEX reversals_copy ON reversals (sequence)").unwrap();
         for (sequence, height) in [(20, 8), (10, 5), (30, 9)] {
-            let entry = Entry::Reverse { sequence: 1, reason: None, ignores_later_counts: false };
+            let entry = Entry::Reverse(Reverse { sequence: 1, reason: None, ignores_later_counts: false });
             insert_reversal(&connection, &entry, &Outcome::Applied, sequence, height).unwrap();
         }
         let Reversal { sequence, height, .. } = select_reversal(&connection, 1).unwrap().unwrap();

@@ -1,6 +1,9 @@
 //! The keys under which a search finds an entry: its cards and its items.
 
-use slotledger_ledger::{Beneficiary, Card, CardNumber, Entry, FlagTarget, ItemIndex, Line};
+use slotledger_ledger::{
+    Beneficiary, Card, CardNumber, Confirm, ConfirmLines, Convoy, CorrectExpiry, Count, Entry, FlagTarget, Issue,
+    ItemIndex, LateIssue, Line, Receive, ReplaceCard, Transfer, WriteOff,
+};
 
 /// The search key of an entry that has goods and no card, or is a return.
 pub const NO_CARD_KEY: i64 = i64::MIN;
@@ -30,35 +33,34 @@ pub fn is_item_key(key: i64) -> bool {
 
 pub fn list_search_keys(entry: &Entry) -> Vec<i64> {
     let (lines, cards): (&[Line], Vec<Card>) = match entry {
-        Entry::Issue { beneficiary, lines } | Entry::LateIssue { beneficiary, lines, .. } => match *beneficiary {
-            Beneficiary::Household(card) => (lines, vec![card.into()]),
-            Beneficiary::Recipient(_) => (lines, Vec::new()),
-        },
-        Entry::Convoy { lines, .. } | Entry::ConfirmLines { lines, .. } => (lines, Vec::new()),
-        Entry::Receive { line, .. }
-        | Entry::Transfer { line, .. }
-        | Entry::Confirm { line, .. }
-        | Entry::WriteOff { line, .. }
-        | Entry::Count { line, .. } => (std::slice::from_ref(line), Vec::new()),
-        &Entry::ReplaceCard { old_card, new_card } => (&[], vec![old_card.into(), new_card]),
+        Entry::Issue(Issue { beneficiary, lines }) | Entry::LateIssue(LateIssue { beneficiary, lines, .. }) => {
+            match *beneficiary {
+                Beneficiary::Household(card) => (lines, vec![card.into()]),
+                Beneficiary::Recipient(_) => (lines, Vec::new()),
+            }
+        }
+        Entry::Convoy(Convoy { lines, .. }) | Entry::ConfirmLines(ConfirmLines { lines, .. }) => (lines, Vec::new()),
+        Entry::Receive(Receive { line, .. })
+        | Entry::Transfer(Transfer { line, .. })
+        | Entry::Confirm(Confirm { line, .. })
+        | Entry::WriteOff(WriteOff { line, .. })
+        | Entry::Count(Count { line, .. }) => (std::slice::from_ref(line), Vec::new()),
+        &Entry::ReplaceCard(ReplaceCard { old_card, new_card }) => (&[], vec![old_card.into(), new_card]),
         Entry::Household(entry) => {
             (&[], entry.get_source().map(Card::from).into_iter().chain([entry.get_target()]).collect())
         }
         &Entry::Flag(FlagTarget::Card(card)) => (&[], vec![card.into()]),
-        &Entry::CorrectExpiry { item, .. } => return vec![get_item_key(item)],
+        &Entry::CorrectExpiry(CorrectExpiry { item, .. }) => return vec![get_item_key(item)],
         Entry::LotHold(hold) => return vec![get_item_key(hold.item)],
         Entry::StockRequest(request) => (&request.lines, Vec::new()),
-        Entry::Return { .. } => return vec![NO_CARD_KEY],
-        Entry::Reverse { .. }
+        Entry::Return(_) => return vec![NO_CARD_KEY],
+        Entry::Reverse(_)
         | Entry::Flag(FlagTarget::Entry(_))
         | Entry::Message(_)
         | Entry::Admin(_)
-        | Entry::Calendar { .. }
-        | Entry::DateAbstention
-        | Entry::ElapsedDay { .. }
-        | Entry::CorrectedCalendar { .. }
-        | Entry::Acknowledgement { .. }
-        | Entry::Boot { .. } => return Vec::new(),
+        | Entry::DateReport(_)
+        | Entry::Acknowledgement(_)
+        | Entry::Boot(_) => return Vec::new(),
     };
     lines.iter().map(|line| get_item_key(line.item)).chain(cards.into_iter().map(get_card_key)).collect()
 }

@@ -4,7 +4,7 @@
 
 use rusqlite::{Connection, Row};
 use slotledger_core_api::SubmissionNumber;
-use slotledger_ledger::{EncodedEntry, Entry, FlagTarget};
+use slotledger_ledger::{EncodedEntry, Entry, FlagTarget, Reverse};
 use slotledger_replica::{Submission, SubmissionState};
 
 use super::keys::{NO_CARD_KEY, has_goods_without_card, list_search_keys};
@@ -66,7 +66,7 @@ fn insert_keys(connection: &Connection, keys: Vec<i64>, ticket: SubmissionNumber
 
 /// Returns the search keys of the entry that `entry` reverses or flags, if this node has it.
 pub fn list_target_keys(connection: &Connection, entry: &Entry) -> Result<Vec<i64>, StorageFault> {
-    let (Entry::Reverse { sequence, .. } | Entry::Flag(FlagTarget::Entry(sequence))) = *entry else {
+    let (Entry::Reverse(Reverse { sequence, .. }) | Entry::Flag(FlagTarget::Entry(sequence))) = *entry else {
         return Ok(Vec::new());
     };
     let sequence = sequence.min(i64::MAX as u64);

@@ -35,7 +35,7 @@ pub(super) fn migrate(connection: &Connection) -> Result<(), StorageFault> {
 
 #[cfg(test)]
 mod tests {
-    use slotledger_ledger::{Entry, Outcome, Rejection};
+    use slotledger_ledger::{Entry, Outcome, Rejection, Reverse};
     use slotledger_replica::Position;
 
     use super::*;
@@ -55,7 +55,9 @@ mod tests {
                 request_hash: None,
                 source: None,
                 context: Default::default(),
-                entry: Entry::Reverse { sequence: ticket, reason: None, ignores_later_counts: false }.encode().unwrap(),
+                entry: Entry::Reverse(Reverse { sequence: ticket, reason: None, ignores_later_counts: false })
+                    .encode()
+                    .unwrap(),
                 submitted_by: String::new(),
                 submitted_unix_ms: 0,
                 state: SubmissionState::Committed(Position { height: 7, index: 0, sequence: 10 + ticket }, outcome),

@@ -9,7 +9,9 @@ use std::{
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Entry, EntryTime, ItemIndex, LotCode, Movement, MovementKind};
+use slotledger_ledger::{
+    Confirm, ConfirmLines, Entry, EntryTime, ItemIndex, LotCode, Movement, MovementKind, Return, Reverse,
+};
 
 use super::{MovementDates, MovementTime};
 use crate::archive::ArchiveError;
@@ -35,7 +37,7 @@ pub(super) fn list_count_bounds(
     let has_count = |_: &[bool], movements: &[Movement]| movements.iter().any(is_count);
     let counts = scanner.collect(segment_indexes.clone(), Some(&has_count), |entry, counts| {
         let time = dates.get_stated_time(entry);
-        if matches!(entry.entry, Entry::Count { .. }) && time < dates.get_booking_time(entry) {
+        if matches!(entry.entry, Entry::Count(_)) && time < dates.get_booking_time(entry) {
             let key = (entry.depot, (entry.get_sequence)());
             let movement = entry.movements.iter().find(|it| is_count(it));
             counts.extend(movement.map(|it| ((it.depot, it.item, it.lot.clone()), (key, time, entry.to_encoded()))));
@@ -48,7 +50,7 @@ pub(super) fn list_count_bounds(
     let segment_indexes = segment_indexes.filter(|&index| dates.get_segment_date(index) > first_date);
     let records = scanner.collect(segment_indexes, None, |entry, records| {
         let mut candidates = Vec::new();
-        for movement in entry.movements.iter().filter(|_| !matches!(entry.entry, Entry::Count { .. })) {
+        for movement in entry.movements.iter().filter(|_| !matches!(entry.entry, Entry::Count(_))) {
             let counts = counts_by_goods.get(&(movement.depot, movement.item, movement.lot.clone()));
             for count in counts.into_iter().flatten().filter(|count| count.0.0 == entry.depot) {
                 if count.1 < dates.get_stated_time(entry) && (entry.get_sequence)() < count.0.1 {
@@ -129,11 +131,13 @@ pub(super) fn list_arrival_bounds(
         for (movement, route) in entry.movements.iter().filter_map(|it| Some((it, find_route(it)?))) {
             let create_removal = |waybill| TransitChangeKind::Removal(waybill, dates.get_time(entry, movement));
             let kind = match entry.entry {
-                Entry::Reverse { sequence, .. } => TransitChangeKind::Reversal((entry.depot, sequence)),
+                Entry::Reverse(Reverse { sequence, .. }) => TransitChangeKind::Reversal((entry.depot, sequence)),
                 Entry::Admin(_) => continue,
                 _ if movement.kind == MovementKind::TransferOut && movement.quantity < 0 => TransitChangeKind::Dispatch,
-                Entry::Confirm { waybill, .. } => create_removal(waybill),
-                Entry::ConfirmLines { waybill, .. } | Entry::Return { waybill, .. } => create_removal(Some(waybill)),
+                Entry::Confirm(Confirm { waybill, .. }) => create_removal(waybill),
+                Entry::ConfirmLines(ConfirmLines { waybill, .. }) | Entry::Return(Return { waybill, .. }) => {
+                    create_removal(Some(waybill))
+                }
                 _ => continue,
             };
             let (entry_key, movement_key) = ((entry.depot, (entry.get_sequence)()), get_movement_key(entry, movement));

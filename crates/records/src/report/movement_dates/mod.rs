@@ -69,9 +69,7 @@ pub(super) struct MovementDates {
 
 /// Returns whether `movement` of `entry` corrects the difference of an earlier count, which has already reflected the entry.
 pub(super) fn is_reclassification(entry: &CommittedEntry, movement: &Movement) -> bool {
-    movement.kind == MovementKind::CountAdjustment
-        && !movement.is_reversal
-        && !matches!(entry.entry, Entry::Count { .. })
+    movement.kind == MovementKind::CountAdjustment && !movement.is_reversal && !matches!(entry.entry, Entry::Count(_))
 }
 
 /// A sender's return undoes a transfer, so the reversal of that return looks like a transfer.
@@ -153,7 +151,7 @@ impl MovementDates {
         let records = scanner.collect(0..end_index, Some(&may_concern_count), |entry, records| {
             if let Some(target_key) = entry.get_target_key() {
                 records.push((target_key, self.get_booking_time(entry), None));
-            } else if matches!(entry.entry, Entry::Count { .. }) {
+            } else if matches!(entry.entry, Entry::Count(_)) {
                 records.extend(entry.movements.iter().find(|it| is_count(it)).map(|it| {
                     let goods = (it.depot, it.item, it.lot.clone());
                     ((entry.depot, (entry.get_sequence)()), self.get_stated_time(entry), Some(goods))

@@ -1,7 +1,7 @@
 //! Which entries proceed, wait or are asked about (rules D3 and D4).
 
 use serde_json::json;
-use slotledger_ledger::{Entry, Outcome};
+use slotledger_ledger::{DateReport, Entry, Outcome};
 
 use super::valley::{DAY_MS, HOUR_MS, Valley, create_ration, get_date};
 use crate::calendar::{DateRefusal, LedgerState};
@@ -151,7 +151,7 @@ fn later_statement_or_a_dispute_outweighs_a_confirmation() {
 #[test]
 fn statement_of_the_ledgers_date_outweighs_a_dispute() {
     let mut valley = Valley::new(7, 2);
-    valley.lies = vec![Entry::Calendar { date: get_date(40) }];
+    valley.lies = vec![Entry::DateReport(DateReport::Calendar { date: get_date(40) })];
     valley.hosts[3..].iter_mut().for_each(|host| host.error_ms = 40 * DAY_MS);
     valley.run_for(60);
     let answer = valley.find_answer(0, get_date(0));
@@ -183,7 +183,7 @@ fn depot_with_a_correct_clock_holds_its_queue_while_the_date_is_ahead_and_then_g
 #[test]
 fn slow_clocks_confirm_nothing_to_a_depot_that_has_just_passed_midnight() {
     let mut valley = Valley::new(7, 2);
-    valley.lies = vec![Entry::Calendar { date: get_date(0) }];
+    valley.lies = vec![Entry::DateReport(DateReport::Calendar { date: get_date(0) })];
     valley.hosts[2..].iter_mut().for_each(|host| host.error_ms = -300_000);
     valley.now_ms = DAY_MS;
     valley.run_for(120);

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
-use slotledger_ledger::{Batch, Beneficiary, Entry, RULE_VERSION};
+use slotledger_ledger::{Batch, Beneficiary, Boot, DateReport, Entry, Issue, RULE_VERSION};
 
 use super::valley::{Commit, DAY_MS, HOUR_MS, Host, TICK_MS, Valley, create_ration, get_date};
 use crate::calendar::DateRefusal;
@@ -150,15 +150,17 @@ impl<'a> History<'a> {
     }
 
     fn create_lies(&self, strategy: u32, mistyped_day: i64) -> Vec<Entry> {
-        let (ledger, report_day) = (&self.valley.ledger, |day| Entry::Calendar { date: get_date(day) });
-        let elapsed_day = Entry::ElapsedDay { change_count: ledger.get_date_status().change_count };
+        let (ledger, report_day) =
+            (&self.valley.ledger, |day| Entry::DateReport(DateReport::Calendar { date: get_date(day) }));
+        let elapsed_day =
+            Entry::DateReport(DateReport::ElapsedDay { change_count: ledger.get_date_status().change_count });
         match strategy {
-            0 => vec![Entry::Boot { boot_id: 0 }],
-            1 => vec![Entry::Calendar { date: ledger.date() }],
-            2 => vec![Entry::Calendar { date: ledger.date().add_days(1) }, elapsed_day],
+            0 => vec![Entry::Boot(Boot { boot_id: 0 })],
+            1 => vec![Entry::DateReport(DateReport::Calendar { date: ledger.date() })],
+            2 => vec![Entry::DateReport(DateReport::Calendar { date: ledger.date().add_days(1) }), elapsed_day],
             3 => vec![report_day((self.valley.now_ms + self.clock_errors_ms[0]).div_euclid(DAY_MS))],
             4 => vec![report_day(mistyped_day)],
-            _ => vec![Entry::DateAbstention],
+            _ => vec![Entry::DateReport(DateReport::DateAbstention)],
         }
     }
 
@@ -219,7 +221,9 @@ impl<'a> History<'a> {
     }
 
     fn check_commit(&mut self, Commit { depot, entry, submitted_ms, outcome }: &Commit, previous_day: i64) {
-        let Entry::Issue { beneficiary: Beneficiary::Household(card), lines } = entry.decode() else { unreachable!() };
+        let Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), lines }) = entry.decode() else {
+            unreachable!()
+        };
         let (now_ms, ledger_day, line) = (self.valley.now_ms, self.valley.get_ledger_day(), &lines[0]);
         let expiry_day = line.lot.as_ref().map(|lot| lot.to_string().parse::<i64>().unwrap());
         // What the result depends on: the ration period, or whether the lot is usable.

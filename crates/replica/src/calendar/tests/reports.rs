@@ -1,6 +1,6 @@
 //! What the depots report, and how the ledger's date follows (rules D1 and D2).
 
-use slotledger_ledger::{Entry, Operation, Update};
+use slotledger_ledger::{Boot, DateReport, Entry, Operation, Update};
 
 use super::valley::{DAY_MS, HOUR_MS, Valley, create_ration, get_date};
 use crate::calendar::DateSource;
@@ -44,8 +44,12 @@ fn correct_clocks_report_once_a_day_and_not_after_a_start_or_a_power_cut() {
 fn lies_of_49_depots_move_no_date_stop_no_issue_and_cost_each_other_depot_one_report() {
     let mut valley = Valley::new(150, 49);
     valley.run_for(10);
-    let date_lies = [-1, 0, 1, 92, 3650].map(|day| Entry::Calendar { date: get_date(day) });
-    let other_lies = [Entry::DateAbstention, Entry::Boot { boot_id: 1 }, Entry::ElapsedDay { change_count: 0 }];
+    let date_lies = [-1, 0, 1, 92, 3650].map(|day| Entry::DateReport(DateReport::Calendar { date: get_date(day) }));
+    let other_lies = [
+        Entry::DateReport(DateReport::DateAbstention),
+        Entry::Boot(Boot { boot_id: 1 }),
+        Entry::DateReport(DateReport::ElapsedDay { change_count: 0 }),
+    ];
     for (card, lie) in (1..).zip(date_lies.into_iter().chain(other_lies)) {
         valley.lies = vec![lie];
         valley.run_for(10);
@@ -62,7 +66,10 @@ fn lies_of_49_depots_move_no_date_stop_no_issue_and_cost_each_other_depot_one_re
 fn liars_and_wrong_devices_below_half_do_not_move_the_date_of_hosts_without_a_source() {
     for (lead_days, liar_count) in [1, 2, 40, 92, 93, 3650].into_iter().flat_map(|days| [(days, 0), (days, 2)]) {
         let mut valley = Valley::after_outage(liar_count, 0);
-        valley.lies = vec![Entry::Calendar { date: get_date(lead_days) }, Entry::ElapsedDay { change_count: 0 }];
+        valley.lies = vec![
+            Entry::DateReport(DateReport::Calendar { date: get_date(lead_days) }),
+            Entry::DateReport(DateReport::ElapsedDay { change_count: 0 }),
+        ];
         for _ in 0..3 {
             valley.cut_power(0);
             (0..3 - liar_count).for_each(|depot| valley.sign_in_device(depot, lead_days * DAY_MS));
