@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 
-from . import ledger_checks, offline_checks, submission_checks, timing_checks
+from . import feed_checks, ledger_checks, offline_checks, power_checks, submission_checks, timing_checks
 from .history import History, Observations
 
 Check = Callable[[History], Observations]
@@ -17,6 +17,7 @@ CHECKS: list[Check] = [
     ledger_checks.check_ledger_rules,
     ledger_checks.check_read_heights,
     ledger_checks.check_stale_reads,
+    feed_checks.check_movement_feed,
     submission_checks.check_committed_entries,
     submission_checks.check_single_application,
     submission_checks.check_submission_durability,
@@ -25,7 +26,10 @@ CHECKS: list[Check] = [
     submission_checks.check_questions,
     submission_checks.check_refusals,
     offline_checks.check_offline_bookings,
+    offline_checks.check_offline_durability,
+    offline_checks.check_home_collections,
     offline_checks.check_offline_allowances,
+    power_checks.check_vote_records,
     timing_checks.check_deadline,
     timing_checks.check_admission,
     timing_checks.check_outage_recovery,
@@ -35,8 +39,8 @@ CHECKS: list[Check] = [
 ]
 
 
-def check_history(history: History) -> bool:
-    """Print each check's result and the run's figures, and return whether no promise was violated."""
+def check_history(history: History) -> Counter[Check]:
+    """Print each check's result and the run's figures, and return the violation count of each check that fails."""
     statuses = Counter(exchange.status for exchange in history.exchanges)
     print(f"{history.node_count} nodes, {len(history.blocks)} blocks, {len(history.submissions)} entries")
     print(f"{len(history.exchanges)} exchanges by HTTP status: {dict(statuses)}")
@@ -49,7 +53,7 @@ def check_history(history: History) -> bool:
     print(f"applied/rejected: {', '.join(counts)}")
     versions = (exchanges[-1].reply.get("rule_version", 1) for exchanges in history.statuses.values() if exchanges)
     print(f"final rule versions: {dict(Counter(versions))}")
-    is_passing = True
+    violation_counts = Counter[Check]()
     for check in CHECKS:
         observations = list(check(history))
         violations = [message for is_correct, message in observations if not is_correct]
@@ -57,7 +61,7 @@ def check_history(history: History) -> bool:
         print(f"{verdict}: {check.__name__}, {len(violations)} violations in {len(observations)} cases")
         for message in violations[:MAX_PRINTED_VIOLATIONS]:
             print(f"    {message}")
-        is_passing &= not violations
+        violation_counts[check] = len(violations)
     for name, figures in timing_checks.measure_timing(history).items():
         print(f"{name}: {figures}")
-    return is_passing
+    return +violation_counts

@@ -7,11 +7,14 @@ from typing import TextIO
 
 import aiohttp
 
-from .formats import ENTRIES_PATH, OFFLINE_COUNTER_PATH, Endpoint, Exchange, Json
+from .formats import ENTRIES_PATH, OFFLINE_COUNTER_PATH, OVERVIEW_PATH, Endpoint, Exchange, Json
 
 RECORDED_HEADERS = ("content-type", "retry-after", "slotledger-height")
-# These fields of a status list every depot, and no check reads them.
-OMITTED_STATUS_FIELDS = ("depots", "heard_nodes", "voters")
+# These fields list many depots, and no check reads them.
+OMITTED_FIELDS = {
+    "/v1/status": ("depots", "heard_nodes", "voters"),
+    OVERVIEW_PATH: ("depots", "depots_down", "expiring_lots", "suggested_transfers"),
+}
 REPLY_TIMEOUT_S = 10
 COMMIT_WAIT_S = 10
 RETRY_DELAY_S = 1
@@ -50,8 +53,8 @@ class Transport:
         except (aiohttp.ClientError, TimeoutError) as error:
             exchange.reply = {"error": type(error).__name__}
         exchange.received_s = self.get_time_s()
-        if path == "/v1/status":
-            exchange.reply = {name: each for name, each in exchange.reply.items() if name not in OMITTED_STATUS_FIELDS}
+        for name in OMITTED_FIELDS.get(path, ()):
+            exchange.reply.pop(name, None)
         self.highest_height = max(self.highest_height, exchange.get_node_height() or 0)
         self.record_file.write(json.dumps(vars(exchange)) + "\n")
         return exchange

@@ -17,10 +17,15 @@ OFFLINE_COUNTER_PATH = "/v1/offline-counter"
 OFFLINE_CLIENT = "offline-counter"
 PROPOSALS_PATH = "/v1/admin/proposals"
 COMMITTEE_CHANGES_PATH = "/v1/committee/changes"
+HOUSEHOLDS_PATH = "/v1/households/"
+MOVEMENTS_PATH = "/v1/movements"
+OVERVIEW_PATH = "/v1/overview"
+# A node logs this once it listens.
+STARTED_MESSAGE = b"node started"
 CONTENT_FIELDS = (
     *("kind", "item", "quantity", "lines", "lot", "expires_on", "household", "recipient", "new_card", "issued_on"),
     *("counterparty", "waybill", "reference", "loss_reason", "target_sequence", "occurred_on", "supplier"),
-    "size",
+    *("size", "text"),
 )
 
 

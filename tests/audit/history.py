@@ -45,11 +45,15 @@ class Submission:
 
 @dataclass
 class History:
-    """`exchanges` are in order of arrival. Those about a depot's entries end when its node turns hostile."""
+    """`exchanges` are in order of arrival. Those about a depot's entries end when its node turns hostile.
+
+    `events` are those of `power_machine`, in a run with losses of power.
+    """
 
     genesis: Json
     exchanges: list[Exchange]
     faults: list[Fault]
+    events: list[Json] = field(default_factory=list)
 
     def __post_init__(self) -> None:
         self.exchanges = [
@@ -132,6 +136,22 @@ class History:
             for gap in exchange.reply["history_gaps"]:
                 gaps[exchange.node].add(range(gap["first_height"], gap["last_height"] + 1))
         return gaps
+
+    @cached_property
+    def is_home_only(self) -> bool:
+        """Whether officers have chosen the policy `home_depot`."""
+        counters = (each.reply.get("offline_counter", {}) for each in self.get_successes("/v1/status"))
+        return any(counter.get("collection") == "home_depot" for counter in counters)
+
+    @cached_property
+    def is_upgraded(self) -> bool:
+        """Whether the ledger has started under an earlier release."""
+        return any(each.reply.get("rule_version", 1) < 4 for each in self.get_successes("/v1/status"))
+
+    def get_last_confirmed_height(self) -> int:
+        """Return the highest height in a `committed` reply."""
+        replies = (reply for each in self.submissions.values() for reply in each.get_replies("committed"))
+        return max((each.reply["height"] for each in replies), default=0)
 
     def is_disk_lost_between(self, node: int, start_s: float, end_s: float) -> bool:
         """Return whether `node` may have lost, by `end_s`, what it wrote after `start_s`."""

@@ -7,11 +7,10 @@ from functools import partial
 
 from verify_commit import HEADER_HASHES, Committee, compute_hash, verify_certificate, verify_entries
 
-from .formats import PROPOSALS_PATH, Exchange, Json
+from .formats import Json
 from .history import History, Observations
 from .model import ModelLedger
-
-READ_PATHS = ("/v1/balances", "/v1/households/", PROPOSALS_PATH)
+from .read_checks import READ_CHECKS
 
 
 def get_committee(history: History, height: int) -> Committee:
@@ -88,38 +87,19 @@ def check_history_gaps(history: History) -> Observations:
             yield is_correct, f"{exchange.describe_request()}: {exchange.status}, gaps {history.gaps[exchange.node]}"
 
 
-def is_read_correct(exchange: Exchange, model: ModelLedger) -> bool:
-    if exchange.path == "/v1/balances":
-        depot = exchange.query.get("depot")
-        expected_stock = {key: stock for key, stock in model.stock.items() if depot in (None, key[0])}
-        return {(row["depot"], row["item"]): row["stock"] for row in exchange.reply["balances"]} == expected_stock
-    if exchange.path == PROPOSALS_PATH:
-        publications = (proposal["publication"] for proposal in exchange.reply["proposals"])
-        return {(each["publisher"], each["body_hash"]) for each in publications} == model.proposals.list_body_hashes()
-    card = int(exchange.path.rpartition("/")[2])
-    if card in model.replaced_cards:
-        return (exchange.reply["status"], exchange.reply["allowances"]) == ("replaced", [])
-    household = model.get_household(card)
-    size, limits = model.register.get_size(household), model.register.limits
-    if size == 0:
-        return (exchange.reply["status"], exchange.reply["allowances"]) == ("merged", [])
-    expected = {item: (model.register.compute_used(household, item), limit * size) for item, limit in limits.items()}
-    return {row["item"]: (row["used"], row["limit"]) for row in exchange.reply["allowances"]} == expected
-
-
 def check_ledger_rules(history: History) -> Observations:
     """Each outcome follows the stock and household rules, and each read shows the state at the height it reports."""
     reads = defaultdict(list)
-    for path in READ_PATHS:
+    for path, is_read_correct in READ_CHECKS.items():
         for exchange in history.get_successes(path):
-            reads[exchange.reply["height"]].append(exchange)
-    model = ModelLedger(history.genesis)
+            reads[exchange.reply["height"]].append((exchange, is_read_correct))
+    model = ModelLedger(history)
     for height in sorted({*reads, *history.blocks}):
-        model.proposals.failed_depots.clear()
+        model.start_block()
         for entry in history.blocks.get(height, {}).get("entries", []):
             expected = model.apply_entry(entry)
             yield entry["outcome"] == expected, f"block {height}: expected {expected} for {entry}"
-        for exchange in reads[height]:
+        for exchange, is_read_correct in reads[height]:
             yield is_read_correct(exchange, model), f"{exchange.describe_request()}: wrong for height {height}"
 
 
@@ -129,18 +109,25 @@ def check_read_heights(history: History) -> Observations:
     for exchange in history.live_exchanges:
         if (height := exchange.get_node_height()) is not None:
             min_height = exchange.query.get("min_height", 0)
-            if exchange.path.startswith(READ_PATHS):
+            if exchange.path.startswith(tuple(READ_CHECKS)):
                 min_height = max(min_height, last_heights.get(exchange.client, 0))
                 last_heights[exchange.client] = height
             yield height >= min_height, f"{exchange.describe_request()}: height {height}, expected >= {min_height}"
 
 
 def check_stale_reads(history: History) -> Observations:
-    """A restarted node answers only once it has every earlier commit, or on request and marked `stale`."""
+    """A restarted node answers only once it has every earlier commit, or on request and marked `stale`.
+
+    A suspended node marks every reply.
+    """
     replies = [each for each in history.live_exchanges if each.is_success() and each.path != "/v1/status"]
     for exchange in replies:
         if exchange.reply["stale"]:
-            yield "allow_stale" in exchange.query, f"{exchange.describe_request()}: stale without allow_stale"
+            _, weight = get_committee(history, (exchange.get_node_height() or 0) + 1)[exchange.node]
+            yield (
+                "allow_stale" in exchange.query or weight == 0,
+                f"{exchange.describe_request()}: stale without allow_stale",
+            )
     for fault in (fault for fault in history.faults if fault.is_restart()):
         nodes, min_height = set(fault.nodes), history.get_highest_height(fault.end_s)
         for exchange in replies:

@@ -1,6 +1,7 @@
 """Records a cluster on this machine while its processes are killed, paused, cut off, wiped and rolled back."""
 
 import asyncio
+import os
 import random
 import shutil
 import signal
@@ -8,27 +9,35 @@ import socket
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
+from itertools import islice
 from pathlib import Path
 
-from .formats import Fault, FaultKind, read_endpoints, write_faults
+from .formats import STARTED_MESSAGE, Fault, FaultKind, read_endpoints, write_faults
 from .provision import get_node_directory, provision_cluster
 from .recorder import LOAD_STARTED_LINE, Load
 from .relay import Relay
 
 HOST = "127.0.0.1"
+# The kernel assigns none of these to other sockets, so a node's port stays free while the node is down.
+PORTS = range(20000, 32000)
 FAULT_KINDS: list[FaultKind] = ["crash", "pause", "cut_off", "wipe", "rollback"]
 RECORD_FILE = "record.jsonl.gz"
 FAULT_LOG_FILE = "faults.jsonl"
 ARCHIVE_FILE = "ledger.archive"
 
 
-def find_free_ports(socket_kinds: list[socket.SocketKind]) -> list[int]:
-    with ExitStack() as stack:
-        sockets = [stack.enter_context(socket.socket(type=kind)) for kind in socket_kinds]
-        for each in sockets:
-            each.bind((HOST, 0))
-        return [each.getsockname()[1] for each in sockets]
+def is_port_free(port: int) -> bool:
+    with socket.socket(type=socket.SOCK_STREAM) as tcp_socket, socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+        try:
+            tcp_socket.bind((HOST, port))
+            udp_socket.bind((HOST, port))
+        except OSError:
+            return False
+    return True
+
+
+def find_free_ports(port_count: int) -> list[int]:
+    return list(islice(filter(is_port_free, random.sample(PORTS, len(PORTS))), port_count))
 
 
 class LocalCluster:
@@ -42,6 +51,7 @@ class LocalCluster:
         self.interval_s = load.duration_s / (2 * len(FAULT_KINDS) + 3)
         generator = random.Random(load.seed)
         self.victims = {kind: generator.sample(range(node_count), (node_count - 1) // 3) for kind in FAULT_KINDS}
+        self.coordinators: list[int] = []
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.relays: dict[int, Relay] = {}
         self.faults: list[Fault] = []
@@ -55,9 +65,9 @@ class LocalCluster:
             recorder = subprocess.Popen(
                 [
                     *(sys.executable, "-m", "audit", "record", f"--output={self.output_directory / RECORD_FILE}"),
-                    f"--program={self.get_officers_program()}",
+                    *(f"--program={self.program}", f"--old-program={self.get_first_officers_program()}"),
                     f"--manifest={self.output_directory / 'cluster.json'}",
-                    *(f"--{name.replace('_', '-')}={value}" for name, value in vars(self.load).items()),
+                    *self.load.format_options(),
                 ],
                 stdout=subprocess.PIPE,
             )
@@ -67,14 +77,16 @@ class LocalCluster:
                 await self.inject_faults()
             if await asyncio.to_thread(recorder.wait) != 0:
                 raise RuntimeError(f"the recorder exited with code {recorder.returncode}")
-            write_faults(self.output_directory / FAULT_LOG_FILE, self.faults)
+            for node in range(self.node_count):
+                self.check_node_runs(node)
             await asyncio.to_thread(self.check_final_state)
         finally:
+            write_faults(self.output_directory / FAULT_LOG_FILE, self.faults)
             for name in self.processes:
                 self.kill_process(name)
 
     async def start_cluster(self) -> None:
-        medium_port, *node_ports = find_free_ports([socket.SOCK_DGRAM] + [socket.SOCK_STREAM] * self.node_count)
+        medium_port, *node_ports = find_free_ports(1 + self.node_count)
         medium_address, config_path = f"{HOST}:{medium_port}", self.output_directory / "medium.toml"
         config_path.write_text(
             f'listen_address = "{medium_address}"\nnode_count = {self.node_count}\nseed = {self.load.seed}\n'
@@ -89,14 +101,19 @@ class LocalCluster:
             self.output_directory,
             [f"{HOST}:{port}" for port in node_ports],
             radio_addresses,
+            self.coordinators,
         )
         for node in range(self.node_count):
             self.start_node(node)
+        for node in range(self.node_count):
+            while STARTED_MESSAGE not in (self.output_directory / f"node-{node}.log").read_bytes():
+                self.check_node_runs(node)
+                await asyncio.sleep(0.1)
 
     def get_program(self, process_name: str) -> Path:
         return self.program
 
-    def get_officers_program(self) -> Path:
+    def get_first_officers_program(self) -> Path:
         return self.program
 
     def check_final_state(self) -> None:
@@ -109,10 +126,10 @@ class LocalCluster:
         ):
             subprocess.run([self.program, *arguments], check=True)
 
-    def start_process(self, name: str, command: str, config_path: Path) -> None:
+    def start_process(self, name: str, command: str, config_path: Path, *options: str) -> None:
         with (self.output_directory / f"{name}.log").open("ab") as log_file:
             self.processes[name] = subprocess.Popen(
-                [self.get_program(name), command, "--config", config_path], stderr=log_file
+                [self.get_program(name), command, "--config", config_path, *options], stderr=log_file
             )
 
     def start_node(self, node: int) -> None:
@@ -139,13 +156,17 @@ class LocalCluster:
     def copy_disk(self, node: int) -> None:
         directory, process = get_node_directory(self.output_directory, node), self.processes[f"node-{node}"]
         process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
         shutil.copytree(directory / "data", directory / "old-data")
         process.send_signal(signal.SIGCONT)
 
+    def check_node_runs(self, node: int) -> None:
+        if (exit_code := self.processes[f"node-{node}"].poll()) is not None:
+            raise RuntimeError(f"node {node} exited by itself with code {exit_code}")
+
     def begin_fault(self, kind: FaultKind, node: int) -> None:
         name, directory = f"node-{node}", get_node_directory(self.output_directory, node)
-        if self.processes[name].poll() is not None:
-            raise RuntimeError(f"{name} exited by itself with code {self.processes[name].returncode}")
+        self.check_node_runs(node)
         if kind == "pause":
             self.processes[name].send_signal(signal.SIGSTOP)
         elif kind == "cut_off":

@@ -11,20 +11,15 @@ from typing import TypeVar
 
 from .approvals import PendingProposals
 from .formats import Json
-from .history import SYSTEM_KINDS
+from .history import SYSTEM_KINDS, History
+from .office import ModelOffice, StockRequest, Waybill
 from .registration import ModelRegister
-from .workload import EXPIRED_DATE, LOT_GOODS, REGISTERED_CARDS, is_reversal_counted
+from .workload import EXPIRED_DATE, LOT_GOODS, REGISTERED_CARDS, is_reversal_counted, list_home_cards
 
 Key = TypeVar("Key")
 
 MAX_CARD_REPLACEMENTS = 5
 GENERATED_KINDS = ("boot", "calendar", "acknowledgement")
-
-
-@dataclass
-class Waybill:
-    receiver: int
-    remainder: Counter[str]
 
 
 @dataclass
@@ -46,13 +41,18 @@ def negate_counts(counts: Counter[Key]) -> Counter[Key]:
 class ModelLedger:
     """Each `execute_*` method returns the effect of its entry, or None and changes nothing if that is rejected."""
 
-    def __init__(self, genesis: Json) -> None:
-        self.limits = {item["code"]: item.get("household_limit") for item in genesis["items"]}
+    def __init__(self, history: History) -> None:
+        genesis = history.genesis
+        self.items = [item["code"] for item in genesis["items"]]
         depots = range(len(genesis["nodes"]))
         self.stock = {
             (depot, item["code"]): item.get("opening_stock", 0) for depot in depots for item in genesis["items"]
         }
-        self.register = ModelRegister(self.limits)
+        self.register = ModelRegister({item["code"]: item.get("household_limit") for item in genesis["items"]})
+        self.register.home_depots |= {card: depot for depot in depots for card in list_home_cards(depot, len(depots))}
+        # Officers choose the policy before the workload names a household with a home.
+        self.is_home_only = history.is_home_only
+        self.office = ModelOffice()
         self.next_sequences: Counter[int] = Counter()
         # The workload has only one lot, so this is indexed by depot.
         self.expiry_dates: dict[int, str] = {}
@@ -76,6 +76,9 @@ class ModelLedger:
     def get_household(self, card: int) -> int:
         return self.households.get(card, card)
 
+    def start_block(self) -> None:
+        self.proposals.failed_depots.clear()
+
     def apply_entry(self, entry: Json) -> str:
         """Apply one of a block's entries and return its outcome."""
         depot = entry["depot"]
@@ -90,6 +93,7 @@ class ModelLedger:
             self.stock[depot, item] += change
         if effect.household is not None:
             self.register.issues[effect.household][position] = get_goods(entry)
+            self.register.issued_items.update(get_goods(entry))
         if entry["kind"] == "late_issue":
             self.register.late_issues.add(position)
         self.reversible_effects[position] = effect
@@ -102,7 +106,11 @@ class ModelLedger:
                 return Effect() if self.proposals.execute_fragment(depot, entry["fragment"]) else None
             case kind if kind in SYSTEM_KINDS:
                 return Effect()
-            case "request_stock" | "message":
+            case "request_stock":
+                self.office.requests[position] = StockRequest(entry.get("counterparty"), get_goods(entry))
+                return Effect()
+            case "message":
+                self.office.messages[position] = entry
                 return Effect()
             case "hold_lot":
                 is_new = self.stock[depot, entry["item"]] > 0 and self.holds.setdefault(depot, position) == position
@@ -167,22 +175,32 @@ class ModelLedger:
         effect = Effect(negate_counts(goods))
         if "household" in entry:
             effect.household = household = self.get_household(entry["household"])
-            size, limits = self.register.get_size(household), self.register.limits
             is_over_limit = any(
-                self.register.compute_used(household, item) + goods[item] > limits[item] * size
-                for item in goods.keys() & limits.keys()
+                self.register.compute_used(household, item) + goods[item] > self.register.get_limit(household, item)
+                for item in goods.keys() & self.register.limits.keys()
             )
-            is_blocked = size == 0 or entry["household"] in self.replaced_cards
+            is_blocked = self.register.get_size(household) == 0 or entry["household"] in self.replaced_cards
+            is_blocked |= self.is_home_only and self.is_barred_by_home(entry)
             if entry["kind"] != "late_issue" and (is_over_limit or is_blocked):
                 return None
-        is_unusable = entry.get("item") == LOT_GOODS["item"] and (
-            self.get_expiry_date(entry) == EXPIRED_DATE or entry["depot"] in self.holds
-        )
-        if is_unusable or not self.has_stock_for(entry["depot"], effect):
+        if not all(self.is_usable(entry["depot"], item) for item in goods) or not self.has_stock_for(
+            entry["depot"], effect
+        ):
             return None
         if entry["kind"] == "transfer":
             self.waybills[position] = Waybill(entry["counterparty"], goods)
+            self.office.fill_requests(entry["depot"], self.waybills[position])
         return effect
+
+    def is_barred_by_home(self, entry: Json) -> bool:
+        """The model has no acknowledgements, so it accepts a wait for one after a change of the household."""
+        card, register = entry["household"], self.register
+        if entry["rejection_code"] == "awaits_acknowledgement":
+            return card in register.moved_cards
+        return bool(register.home_depots.get(card, entry["depot"]) != entry["depot"])
+
+    def is_usable(self, depot: int, item: str) -> bool:
+        return item != LOT_GOODS["item"] or (self.expiry_dates.get(depot) != EXPIRED_DATE and depot not in self.holds)
 
     def get_expiry_date(self, entry: Json) -> str | None:
         """Return the date of the entry's lot, or None if its depot has no stock of it."""
@@ -215,6 +233,7 @@ class ModelLedger:
         for waybill in waybills:
             confirmed = waybill.remainder & unconfirmed
             waybill.remainder -= confirmed
+            waybill.delivered += confirmed
             unconfirmed -= confirmed
             if "loss_reason" in entry:
                 del waybill.remainder[entry["item"]]
@@ -244,7 +263,9 @@ class ModelLedger:
             effect.stock.clear()
         if is_waybill_used or not self.has_stock_for(entry["depot"], effect):
             return None
-        self.waybills.pop(target, None)
+        if target in self.waybills:
+            self.waybills.pop(target).remainder.clear()
+        self.office.requests.pop(target, None)
         if self.holds.get(target[0]) == target:
             del self.holds[target[0]]
         del self.reversible_effects[target]

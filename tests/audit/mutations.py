@@ -1,17 +1,35 @@
 """Shows that the checks can fail: each mutation falsifies a copy of a real record, and its check must notice."""
 
+import gc
+import os
 import pickle
+from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
+from functools import partial
+from math import inf
 
-from . import ledger_checks, offline_checks, submission_checks, timing_checks
+from . import feed_checks, ledger_checks, offline_checks, power_checks, submission_checks, timing_checks
 from .checker import CHECKS, Check
-from .formats import COMMITTEE_CHANGES_PATH, OFFLINE_CLIENT, PROPOSALS_PATH, Exchange, Fault, Json
+from .formats import (
+    COMMITTEE_CHANGES_PATH,
+    MOVEMENTS_PATH,
+    OFFLINE_CLIENT,
+    OFFLINE_COUNTER_PATH,
+    OVERVIEW_PATH,
+    PROPOSALS_PATH,
+    Exchange,
+    Fault,
+    Json,
+)
 from .history import History, Submission
-from .workload import HOME_CARDS
+from .workload import HOME_CARDS, HOUSEHOLD_ITEM, HOUSEHOLD_ITEM_LIMIT
 
 Mutation = Callable[[History], None]
 MUTATIONS: list[tuple[Check, Mutation]] = []
+# Each worker holds a copy of the record.
+MAX_WORKER_COUNT = 8
 
 
 def register_mutation(check: Check) -> Callable[[Mutation], None]:
@@ -115,6 +133,60 @@ def reject_applied_registration(history: History) -> None:
 @register_mutation(ledger_checks.check_ledger_rules)
 def alter_balance(history: History) -> None:
     find_last_read(history).reply["balances"][0]["stock"] += 1
+
+
+def find_rows(history: History, name: str) -> list[Json]:
+    """Return the last reply of `/v1/NAME` that has rows."""
+    row_lists: list[list[Json]] = [each.reply[name] for each in history.get_successes(f"/v1/{name}")]
+    return next(rows for rows in reversed(row_lists) if rows)
+
+
+@register_mutation(ledger_checks.check_ledger_rules)
+def alter_quantity_in_transit(history: History) -> None:
+    find_rows(history, "transfers")[0]["remaining_quantity"] += 1
+
+
+@register_mutation(ledger_checks.check_ledger_rules)
+def alter_lot_hold(history: History) -> None:
+    find_rows(history, "lots")[0]["hold_sequence"] = 0
+
+
+@register_mutation(ledger_checks.check_ledger_rules)
+def alter_requested_quantity(history: History) -> None:
+    find_rows(history, "requests")[0]["lines"][0]["remaining_quantity"] += 1
+
+
+@register_mutation(ledger_checks.check_ledger_rules)
+def omit_message(history: History) -> None:
+    find_rows(history, "messages").pop()
+
+
+@register_mutation(ledger_checks.check_ledger_rules)
+def alter_usable_stock(history: History) -> None:
+    history.get_successes(OVERVIEW_PATH)[-1].reply["totals"][0]["usable_stock"] += 1
+
+
+@register_mutation(ledger_checks.check_ledger_rules)
+def double_limit_per_household(history: History) -> None:
+    rows = (row for each in reversed(history.get_successes("/v1/households/")) for row in each.reply["allowances"])
+    next(row for row in rows if row["item"] == HOUSEHOLD_ITEM)["limit"] *= 2
+
+
+@register_mutation(feed_checks.check_movement_feed)
+def repeat_movement(history: History) -> None:
+    movements = find_rows(history, "movements")
+    movements.append(movements[-1])
+
+
+@register_mutation(feed_checks.check_movement_feed)
+def omit_issue_from_every_feed(history: History) -> None:
+    for page in history.get_successes(MOVEMENTS_PATH):
+        page.reply["movements"] = [row for row in page.reply["movements"] if row["kind"] != "issue"]
+
+
+@register_mutation(feed_checks.check_movement_feed)
+def return_page_twice(history: History) -> None:
+    history.exchanges.append(next(page for page in history.get_successes(MOVEMENTS_PATH) if page.reply["movements"]))
 
 
 @register_mutation(ledger_checks.check_read_heights)
@@ -239,6 +311,36 @@ def give_second_ration_offline(history: History) -> None:
         add_offline_handover(history, entry_id, limit)
 
 
+@register_mutation(offline_checks.check_offline_durability)
+def forget_offline_handover(history: History) -> None:
+    add_offline_handover(history, "forgotten", 1)
+    history.faults.clear()
+    history.exchanges[:-1] = []
+    history.exchanges.append(replace(history.exchanges[0], path="/v1/entries/forgotten", body=None, status=404))
+
+
+@register_mutation(offline_checks.check_offline_durability)
+def await_resend_with_intact_disk(history: History) -> None:
+    history.faults.clear()
+    history.exchanges[:] = history.get_successes(OFFLINE_COUNTER_PATH)[-1:]
+    history.exchanges[0].reply["awaits_resend"] = True
+
+
+@register_mutation(offline_checks.check_home_collections)
+def book_second_ration_at_home(history: History) -> None:
+    history.get_successes("/v1/status")[-1].reply["offline_counter"]["collection"] = "home_depot"
+    goods = {"item": HOUSEHOLD_ITEM, "quantity": HOUSEHOLD_ITEM_LIMIT + 1}
+    entry = {"kind": "issue", "depot": 0, "household": HOME_CARDS[0], "offline_tag": "0-0"} | goods
+    history.blocks[max(history.blocks)]["entries"].append(entry)
+
+
+@register_mutation(power_checks.check_vote_records)
+def lose_last_vote(history: History) -> None:
+    block = history.blocks[max(history.blocks)]
+    start = {"kind": "node_start", "node": block["certificate"]["aggregate"]["signers"][0], "time_s": inf}
+    history.events[:] = [start | {"voted_height": 0}, start | {"voted_height": block["height"] - 1}]
+
+
 @register_mutation(timing_checks.check_deadline)
 def delay_commits(history: History) -> None:
     history.faults.clear()
@@ -280,20 +382,24 @@ def report_lost_disks_with_a_quorum(history: History) -> None:
     history.get_successes("/v1/status")[-1].reply["state"] = "disks_lost"
 
 
-def count_violations(check: Check, history: History) -> int:
-    return sum(not is_correct for is_correct, _ in check(history))
+def count_mutated_violations(serialized_fields: bytes, mutation_index: int) -> int:
+    check, mutate = MUTATIONS[mutation_index]
+    mutated = History(*pickle.loads(serialized_fields))
+    mutate(mutated)
+    # A new History discards the indexes that the mutation computed.
+    return sum(not is_correct for is_correct, _ in check(replace(mutated)))
 
 
-def check_mutations(history: History) -> bool:
-    """Return whether each mutation of `history` adds a violation. `history` must have passed every check."""
+def check_mutations(history: History, violation_counts: Counter[Check]) -> bool:
+    """Return whether each mutation of `history` adds a violation to its `violation_counts`."""
     assert {check for check, _ in MUTATIONS} == set(CHECKS), "each check needs a mutation"
     serialized_fields = pickle.dumps((history.genesis, history.exchanges, history.faults))
     is_passing = True
-    for check, mutate in MUTATIONS:
-        mutated = History(*pickle.loads(serialized_fields))
-        mutate(mutated)
-        # A new History discards the indexes that the mutation computed.
-        is_detected = count_violations(check, replace(mutated)) > 0
-        print(f"{'detected' if is_detected else 'MISSED'}: {mutate.__name__} by {check.__name__}")
-        is_passing &= is_detected
+    # A record has no reference cycles, and the collector slows its loading.
+    with ProcessPoolExecutor(min(os.cpu_count() or 1, MAX_WORKER_COUNT), initializer=gc.disable) as executor:
+        counts = executor.map(partial(count_mutated_violations, serialized_fields), range(len(MUTATIONS)))
+        for (check, mutate), count in zip(MUTATIONS, counts, strict=True):
+            is_detected = count > violation_counts[check]
+            print(f"{'detected' if is_detected else 'MISSED'}: {mutate.__name__} by {check.__name__}")
+            is_passing &= is_detected
     return is_passing

@@ -2,10 +2,10 @@
 
 from collections import Counter, defaultdict
 
-from .formats import ENTRIES_PATH, OFFLINE_CLIENT, Json, get_content
+from .formats import ENTRIES_PATH, OFFLINE_CLIENT, OFFLINE_COUNTER_PATH, Json, get_content
 from .history import History, Observations
-from .model import get_goods
-from .workload import list_home_cards
+from .model import ModelLedger, get_goods
+from .workload import HOME_CARDS, list_home_cards
 
 
 def list_accepted_entries(history: History) -> dict[tuple[int, str], Json]:
@@ -29,9 +29,41 @@ def check_offline_bookings(history: History) -> Observations:
         yield is_booked and is_home, f"offline entry {entry_id} at depot {depot} is {entry}, and booked as {contents}"
 
 
+def check_offline_durability(history: History) -> Observations:
+    """A node forgets an offline entry, or asks the devices to resend, only when it has lost its disk."""
+    accepted_times_s: dict[tuple[int, str], float] = {}
+    for exchange in (each for each in history.exchanges if each.client == OFFLINE_CLIENT):
+        node, end_s = exchange.node, exchange.received_s
+        if exchange.path == OFFLINE_COUNTER_PATH and exchange.is_success():
+            is_correct = not exchange.reply["awaits_resend"] or history.is_disk_lost_between(node, 0, end_s)
+            yield is_correct, f"{exchange.describe_request()}: awaits a resend"
+        elif exchange.path == ENTRIES_PATH and exchange.is_success():
+            accepted_times_s.setdefault((node, exchange.reply["id"]), exchange.sent_s)
+        elif exchange.body is None and exchange.status in (200, 404):
+            accepted_s = accepted_times_s[node, exchange.path.rpartition("/")[2]]
+            is_correct = exchange.is_success() or history.is_disk_lost_between(node, accepted_s, end_s)
+            yield is_correct, f"{exchange.describe_request()}: 404 for an entry from {accepted_s:.3f}"
+
+
+def check_home_collections(history: History) -> Observations:
+    """Under `home_depot`, no household collects more than its allowance, offline and online together."""
+    if not history.is_home_only:
+        return
+    model = ModelLedger(history)
+    for block in history.blocks.values():
+        model.start_block()
+        for entry in block["entries"]:
+            model.apply_entry(entry)
+    register = model.register
+    for card in (card for card in HOME_CARDS if register.issues[card]):
+        issues = (goods for position, goods in register.issues[card].items() if position not in register.late_issues)
+        goods = sum(issues, Counter[str]())
+        yield all(goods[item] <= limit for item, limit in register.limits.items()), f"card {card} has got {goods}"
+
+
 def check_offline_allowances(history: History) -> Observations:
     """A counter never gives a household more than its allowance, across restarts and lost disks too."""
-    limits = {item["code"]: item["household_limit"] for item in history.genesis["items"] if item.get("household_limit")}
+    limits = ModelLedger(history).register.limits
     given_goods: dict[int, Counter[str]] = defaultdict(Counter)
     for entry in list_accepted_entries(history).values():
         if "household" in entry:

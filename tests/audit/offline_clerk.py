@@ -5,9 +5,11 @@ from itertools import count
 
 from .clients import Client, Transport
 from .formats import ENTRIES_PATH, OFFLINE_CLIENT, OFFLINE_COUNTER_PATH, Endpoint, Json
-from .workload import Workload, list_home_cards
+from .workload import HOUSEHOLD_ITEM, Workload
 
-POLL_INTERVAL_S = 0.5
+MIN_POLL_INTERVAL_S = 0.5
+# Over all depots.
+MAX_POLL_RATE_PER_S = 50
 
 
 class OfflineClerk(Client):
@@ -25,8 +27,9 @@ class OfflineClerk(Client):
 
     async def run_counter(self) -> None:
         """Return once `is_serving` is false, no entry is kept and the node awaits none."""
+        interval_s = max(MIN_POLL_INTERVAL_S, self.workload.depot_count / MAX_POLL_RATE_PER_S)
         while True:
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(interval_s * self.workload.generator.uniform(0.5, 1.5))
             if not self.workload.has_registration:
                 if self.is_serving:
                     continue
@@ -44,14 +47,14 @@ class OfflineClerk(Client):
                 return
 
     async def submit_entry(self) -> None:
-        generator, depot_count = self.workload.generator, self.workload.depot_count
-        depot = self.node.index if generator.random() < 0.9 else generator.randrange(depot_count)
-        card = generator.choice(list_home_cards(depot, depot_count))
-        fields: Json = {"kind": "basket", "household": card, "lines": self.workload.choose_lines(20)}
+        generator, card = self.workload.generator, self.workload.choose_home_card(self.node.index, 0.9)
+        fields: Json = {"kind": "basket", "household": card, "lines": self.workload.choose_lines(8)}
         if self.last_scan_id is not None:
             fields, self.last_scan_id = {"kind": "reverse", "target_id": self.last_scan_id}, None
         elif generator.random() < 0.2:
             fields = {"kind": "receive"} | self.workload.choose_goods(200)
+        elif generator.random() < 0.2:
+            fields = {"kind": "issue", "household": card, "item": HOUSEHOLD_ITEM, "quantity": 1}
         request: Json = fields | {"id": next(self.ids), "is_offline": True, "first_tried_height": self.height}
         exchange = await self.call_node(self.node, ENTRIES_PATH, {}, request)
         if exchange.is_success() and "offline_tag" in exchange.reply["entry"]:
@@ -60,6 +63,9 @@ class OfflineClerk(Client):
     async def resend_entries(self) -> bool:
         """Return whether the node has every kept entry."""
         for entry_id, entry in list(self.kept_entries.items()):
+            # The resend would hide that the node has lost the entry.
+            if (await self.call_node(self.node, f"{ENTRIES_PATH}/{entry_id}", {})).status not in (200, 404):
+                return False
             exchange = await self.call_node(self.node, ENTRIES_PATH, {}, entry | {"id": entry_id})
             if not exchange.is_success():
                 return False

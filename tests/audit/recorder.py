@@ -5,31 +5,38 @@ import gzip
 import random
 import sys
 import time
-from collections.abc import Coroutine, Iterable
+from collections.abc import Coroutine, Iterable, Sequence
 from dataclasses import dataclass
+from itertools import count
 from pathlib import Path
 from typing import Any
 
 import aiohttp
 
 from .clients import Client, DepotClient, Transport
-from .formats import COMMITTEE_CHANGES_PATH, ENTRIES_PATH, PROPOSALS_PATH, Endpoint, Json, read_endpoints
-from .officers import (
-    OFFLINE_COMMANDS,
-    PROPOSAL_COMMANDS,
-    REGISTRATION_COMMAND,
-    run_operations,
-    run_program,
-    run_publication,
+from .feed_client import FeedClient
+from .formats import (
+    COMMITTEE_CHANGES_PATH,
+    ENTRIES_PATH,
+    HOUSEHOLDS_PATH,
+    OVERVIEW_PATH,
+    PROPOSALS_PATH,
+    Endpoint,
+    Json,
+    read_endpoints,
 )
+from .officers import VERSION_2_COMMANDS, Officer, list_version_4_commands
 from .offline_clerk import OfflineClerk
-from .workload import HOME_CARDS, PROVISIONAL_CARDS, SHARED_CARDS, Workload, generate_arrivals
+from .workload import HOME_CARDS, PROVISIONAL_CARDS, SHARED_CARDS, Workload, choose_weighted, generate_arrivals
 
 READER_COUNT = 8
 READ_INTERVAL_S = 0.2
 MONITOR_INTERVAL_S = 2
 REPEAT_PROBABILITY = 0.05
 INVALID_REQUEST_PROBABILITY = 0.02
+HOSTILE_ENTRY_INTERVAL_S = 10
+MESSAGE_COUNT = 20
+VERSION_4_READ_WEIGHTS = {"/v1/transfers": 4, "/v1/lots": 4, "/v1/requests": 4, "/v1/messages": 4, OVERVIEW_PATH: 1}
 LOAD_STARTED_LINE = "load started"
 
 
@@ -41,11 +48,34 @@ class Load:
     duration_s: float
     phase_timeout_s: float
     seed: int
+    collection: str
+    hostile_depots: Sequence[int] = ()
+
+    def format_options(self) -> list[str]:
+        """Return the options of the command `record`."""
+        names = ("rate_per_s", "duration_s", "phase_timeout_s", "seed", "collection")
+        options = [f"--{name.replace('_', '-')}={getattr(self, name)}" for name in names]
+        return [*options, "--hostile-depots", *map(str, self.hostile_depots)]
+
+
+def cancel_tasks(tasks: list[asyncio.Task[None]]) -> None:
+    """Cancel the running tasks, and raise the exception of any that has failed."""
+    for task in tasks:
+        if not task.cancel() and not task.cancelled():
+            task.result()
 
 
 class Recorder:
-    def __init__(self, nodes: list[Endpoint], transport: Transport, load: Load) -> None:
-        self.workload = Workload(len(nodes), random.Random(load.seed))
+    """`first_officer` runs the operations of rule version 2, which may precede an upgrade."""
+
+    def __init__(
+        self, nodes: list[Endpoint], transport: Transport, load: Load, first_officer: Officer, officer: Officer
+    ) -> None:
+        self.honest_depots = [node.index for node in nodes if node.index not in load.hostile_depots]
+        self.workload = Workload(len(nodes), self.honest_depots, random.Random(load.seed))
+        self.first_officer = first_officer
+        self.officer = officer
+        self.start_s = time.time()
         self.nodes = nodes
         self.transport = transport
         self.load = load
@@ -54,27 +84,35 @@ class Recorder:
         self.offline_clerks = [OfflineClerk(node, transport, self.workload) for node in nodes]
         self.requests: list[tuple[DepotClient, Json]] = []
 
-    async def record_run(self, program: Path, officer_key: Path) -> None:
+    async def record_run(self) -> None:
         await self.run_phase("start", map(self.wait_until_ready, self.nodes))
         readers = [self.read_randomly(Client(f"reader-{index}", self.transport)) for index in range(READER_COUNT)]
         background_tasks = [asyncio.create_task(job) for job in [*readers, *map(self.monitor_node, self.nodes)]]
-        background_tasks.append(asyncio.create_task(self.enable_stated_facts()))
-        background_tasks.append(asyncio.create_task(self.enable_all_kinds(program, officer_key)))
-        if await self.has_rule_version(2):
-            await self.wait_for_tasks("operations", background_tasks[-1:])
+        feed_client = FeedClient("feed-live", self.nodes, self.transport)
+        feed = asyncio.create_task(self.follow_feed(feed_client))
+        operations = {2: asyncio.create_task(self.enable_version_2_kinds())}
+        operations[4] = asyncio.create_task(self.enable_version_4_kinds(operations[2]))
+        background_tasks += operations.values()
+        for version, task in operations.items():
+            if await self.has_rule_version(version):
+                await self.wait_for_tasks(f"operations of rule version {version}", [task])
         print(LOAD_STARTED_LINE, flush=True)
-        approvals = asyncio.create_task(self.run_approvals(program, officer_key, background_tasks[-1]))
-        counters = [asyncio.create_task(clerk.run_counter()) for clerk in self.offline_clerks]
-        await self.wait_for_tasks("drain", [approvals, *await self.generate_load()])
+        approvals = asyncio.create_task(self.run_approvals())
+        counters = [asyncio.create_task(self.offline_clerks[depot].run_counter()) for depot in self.honest_depots]
+        hostile_jobs = (self.generate_hostile_load(self.depots[depot]) for depot in self.load.hostile_depots)
+        hostile_tasks = [asyncio.create_task(job) for job in hostile_jobs]
+        submissions = await self.generate_load()
+        cancel_tasks(hostile_tasks)
+        await self.wait_for_tasks("drain", [approvals, *submissions])
         for clerk in self.offline_clerks:
             clerk.is_serving = False
         await self.wait_for_tasks("offline counters", counters)
         await self.run_phase("retry", (depot.commit_entry(request) for depot, request in self.requests))
-        height = self.transport.highest_height
-        await self.run_phase("final state", (self.read_final_state(node, height) for node in self.nodes))
-        for task in background_tasks:
-            if not task.cancel():
-                task.result()
+        height, replay_client = self.transport.highest_height, FeedClient("feed-replay", self.nodes, self.transport)
+        feed_client.final_height = replay_client.final_height = height
+        final_jobs = [self.follow_feed(replay_client), *(self.read_final_state(node, height) for node in self.nodes)]
+        await self.wait_for_tasks("final state", [feed, *map(asyncio.create_task, final_jobs)])
+        cancel_tasks(background_tasks)
         await self.run_phase("history", [self.read_history()])
 
     async def run_phase(self, name: str, jobs: Iterable[Coroutine[Any, Any, Any]]) -> None:
@@ -87,7 +125,8 @@ class Recorder:
             task.result()
         for task in unfinished:
             task.cancel()
-        print(f"{phase_name}: {len(finished)} tasks finished, {len(unfinished)} timed out", file=sys.stderr)
+        summary = f"{len(finished)} tasks finished, {len(unfinished)} timed out"
+        print(f"{phase_name}, at {time.time() - self.start_s:.0f} s: {summary}", file=sys.stderr)
 
     async def wait_until_ready(self, node: Endpoint) -> None:
         await self.depots[node.index].call_until_answered(node, "/v1/balances", {"depot": node.index})
@@ -104,38 +143,54 @@ class Recorder:
         while not await self.has_rule_version(version):
             await asyncio.sleep(MONITOR_INTERVAL_S)
 
-    async def enable_all_kinds(self, program: Path, officer_key: Path) -> None:
+    async def enable_version_2_kinds(self) -> None:
         """Wait until the ledger has the later entry kinds, and run the operations that those need."""
         await self.wait_for_rule_version(2)
-        await run_operations(program, officer_key, self.nodes, PROPOSAL_COMMANDS)
-        if await self.has_rule_version(4):
-            await run_operations(program, officer_key, self.nodes, [REGISTRATION_COMMAND, *OFFLINE_COMMANDS])
-            self.workload.has_registration = True
+        await self.first_officer.submit_files(self.nodes, VERSION_2_COMMANDS)
         status = await Client("officers", self.transport).call_until_answered(self.nodes[0], "/v1/status", {})
         self.workload.ledger_date = status.reply["date"]
 
-    async def run_approvals(self, program: Path, officer_key: Path, operations: asyncio.Task[None]) -> None:
-        """During the load, publish and decide proposals, and read the pending ones. Earlier releases cannot."""
+    async def enable_version_4_kinds(self, earlier_operations: asyncio.Task[None]) -> None:
+        await self.wait_for_rule_version(4)
+        self.workload.has_rule_version_4 = True
+        await earlier_operations
+        await self.officer.submit_files(self.nodes, list_version_4_commands(self.load.collection))
+        self.workload.has_registration = True
+
+    async def run_approvals(self) -> None:
+        """During the load, publish and decide proposals, and read the pending ones.
+
+        A depot has one incomplete message at a time, so node 0 is left to other operations.
+        """
         end_s, generator = time.time() + self.load.duration_s, random.Random(self.load.seed)
-        if not operations.done() or await run_program(program, ["admin", "publish", "-h"], ".", self.nodes[0]) is None:
-            return
-        client = Client("proposals", self.transport)
+        client, nodes = Client("proposals", self.transport), [self.nodes[depot] for depot in self.honest_depots[1:]]
         while time.time() < end_s:
-            publication = asyncio.create_task(run_publication(program, officer_key, self.nodes, generator))
+            if not self.workload.has_registration:
+                await asyncio.sleep(MONITOR_INTERVAL_S)
+                continue
+            publication = asyncio.create_task(self.officer.run_publication(nodes, generator))
             while not publication.done():
                 await client.call_node(generator.choice(self.nodes), PROPOSALS_PATH, {"min_height": client.height})
                 await asyncio.sleep(MONITOR_INTERVAL_S)
             publication.result()
 
-    async def enable_stated_facts(self) -> None:
-        await self.wait_for_rule_version(4)
-        self.workload.has_rule_version_4 = True
+    async def follow_feed(self, client: FeedClient) -> None:
+        while not self.workload.has_rule_version_4:
+            await asyncio.sleep(MONITOR_INTERVAL_S)
+        await client.follow_feed()
+
+    async def generate_hostile_load(self, depot: DepotClient) -> None:
+        """Give a depot that turns hostile entries of its own to misuse. They name no shared household."""
+        for number in count():
+            await asyncio.sleep(self.generator.uniform(0, 2 * HOSTILE_ENTRY_INTERVAL_S))
+            request = {"id": f"hostile-{number}", "kind": "receive", "item": "paracetamol", "quantity": number + 1}
+            await depot.submit_entry(request)
 
     async def generate_load(self) -> list[asyncio.Task[None]]:
         start_s, tasks = self.transport.get_time_s(), []
         # The arrivals have their own generator, so that they do not depend on the order in which replies arrive.
         arrivals = generate_arrivals(
-            len(self.nodes), self.load.rate_per_s, self.load.duration_s, random.Random(self.load.seed)
+            self.honest_depots, self.load.rate_per_s, self.load.duration_s, random.Random(self.load.seed)
         )
         for time_s, depot, kind, entry_count in arrivals:
             await asyncio.sleep(start_s + time_s - self.transport.get_time_s())
@@ -166,10 +221,13 @@ class Recorder:
             query: Json = {"min_height": client.height}
             if self.generator.random() < 0.25:
                 query["allow_stale"] = "true"
-            if self.generator.random() < 0.5:
-                path, query["depot"] = "/v1/balances", self.generator.randrange(len(self.nodes))
-            else:
-                path = f"/v1/households/{self.generator.choice([*SHARED_CARDS, *PROVISIONAL_CARDS, *HOME_CARDS[:20]])}"
+            weights = {"/v1/balances": 20, HOUSEHOLDS_PATH: 30}
+            weights |= VERSION_4_READ_WEIGHTS if self.workload.has_rule_version_4 else {}
+            if (path := choose_weighted(weights, self.generator)) == HOUSEHOLDS_PATH:
+                path += str(self.generator.choice([*SHARED_CARDS, *PROVISIONAL_CARDS, *HOME_CARDS[:20]]))
+            elif path != OVERVIEW_PATH:
+                query["depot"] = self.generator.randrange(len(self.nodes))
+            query |= {"limit": MESSAGE_COUNT} if path == "/v1/messages" else {}
             await client.call_node(self.generator.choice(self.nodes), path, query)
             await asyncio.sleep(READ_INTERVAL_S)
 
@@ -202,9 +260,12 @@ class Recorder:
         await client.call_until_answered(self.nodes[0], COMMITTEE_CHANGES_PATH, {"min_height": last_height})
 
 
-async def record_cluster(program: Path, manifest_path: Path, load: Load, record_path: Path) -> None:
+async def record_cluster(
+    first_program: Path, program: Path, manifest_path: Path, load: Load, record_path: Path
+) -> None:
     """Write the exchanges of one run to `record_path`, as compressed JSON lines. The ledger must be new."""
     nodes, officer_key = read_endpoints(manifest_path), manifest_path.with_name("officer.key")
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         with gzip.open(record_path, "wt", compresslevel=3) as record_file:
-            await Recorder(nodes, Transport(session, record_file), load).record_run(program, officer_key)
+            officers = Officer(first_program, officer_key), Officer(program, officer_key)
+            await Recorder(nodes, Transport(session, record_file), load, *officers).record_run()

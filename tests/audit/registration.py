@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 
 from .formats import Json
-from .workload import MAX_REGISTERED_SIZE
+from .workload import HOUSEHOLD_ITEM, HOUSEHOLD_ITEM_LIMIT, MAX_REGISTERED_SIZE
 
 Position = tuple[int, int]
 
@@ -24,6 +24,7 @@ class Change:
     remaining_size: int = 0
     earlier_issues: frozenset[Position] = frozenset()
     undone_change: "Change | None" = None
+    earlier_target_issues: frozenset[Position] = frozenset()
 
 
 class ModelRegister:
@@ -31,8 +32,12 @@ class ModelRegister:
 
     def __init__(self, limits: dict[str, int | None]) -> None:
         self.limits = {item: limit for item, limit in limits.items() if limit is not None}
+        self.limits[HOUSEHOLD_ITEM] = HOUSEHOLD_ITEM_LIMIT
+        self.issued_items: set[str] = set()
         self.sizes: dict[int, int] = {}
         self.home_depots: dict[int, int] = {}
+        # The cards that persons have entered from another household, or whose registration was reversed.
+        self.moved_cards: set[int] = set()
         self.changes: list[Change] = []
         self.provisional_changes: dict[Position, Change] = {}
         # By household, the goods of each standing issue.
@@ -42,8 +47,27 @@ class ModelRegister:
     def get_size(self, card: int) -> int:
         return self.sizes.get(card, 1)
 
+    def get_limit(self, card: int, item: str) -> int:
+        return self.limits[item] * (1 if item == HOUSEHOLD_ITEM else self.get_size(card))
+
+    def list_shared_issues(self, card: int) -> set[Position]:
+        """Return the issues in which any present member of `card` may have had a part."""
+        brought_issues: dict[Change, set[Position]] = {}
+        for change in self.list_family_changes({card}):
+            if change.undone_change is not None:
+                del brought_issues[change.undone_change]
+                brought_issues[change] = set(change.earlier_issues - change.undone_change.earlier_target_issues)
+            else:
+                arrivals = (issues for other, issues in brought_issues.items() if other.target == change.source)
+                brought_issues[change] = set(change.earlier_issues).union(*arrivals)
+        return set(self.issues[card]).union(*(each for change, each in brought_issues.items() if change.target == card))
+
     def compute_used(self, card: int, item: str) -> int:
         """Return what has been collected against the shares of the present members of `card`."""
+        if item == HOUSEHOLD_ITEM:
+            cards = {card, *(change.source for change in self.list_family_changes({card}) if change.source is not None)}
+            positions = self.list_shared_issues(card)
+            return sum(goods[item] for each in cards for key, goods in self.issues[each].items() if key in positions)
         balances: Counter[int] = Counter()
         carried: dict[Change, int] = {}
         for change in self.list_family_changes({card}):
@@ -86,7 +110,9 @@ class ModelRegister:
 
     def move_persons(self, change: Change) -> Change:
         self.sizes[change.target] = self.sizes.get(change.target, 0) + change.size
+        change.earlier_target_issues = frozenset(self.issues[change.target])
         if change.source is not None:
+            self.moved_cards.add(change.target)
             self.sizes[change.source] -= change.size
             change.remaining_size = self.sizes[change.source]
             change.earlier_issues = frozenset(self.issues[change.source])
@@ -105,6 +131,7 @@ class ModelRegister:
         else:
             self.changes.remove(change)
         if change.is_new_card:
-            del self.sizes[change.target]
+            self.moved_cards.add(change.target)
+            del self.sizes[change.target], self.home_depots[change.target]
         del self.provisional_changes[position]
         return True

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from math import inf
 
-from .formats import ENTRIES_PATH, Content, Exchange, get_content
+from .formats import ENTRIES_PATH, MOVEMENTS_PATH, Content, Exchange, get_content
 from .history import History, Observations, is_valid_post
 
 FINAL_STATUSES = ("committed", "unknown")
@@ -85,12 +85,11 @@ def check_unknown_replies(history: History) -> Observations:
 
 def check_completion(history: History) -> Observations:
     """After the faults end, every entry has a final status and every node has every committed entry."""
-    highest_height = 0
+    highest_height = history.get_last_confirmed_height()
     for submission in history.submissions.values():
         last_reply = submission.exchanges[-1].reply
         if submission.depot not in history.hostile_starts_s:
             yield last_reply.get("status") in FINAL_STATUSES, f"{submission} ended with {last_reply}"
-        highest_height = max([highest_height, *(each.reply["height"] for each in submission.get_replies("committed"))])
     final_heights = {each.node: each.reply["height"] for each in history.get_successes("/v1/balances")}
     for node in range(history.node_count):
         height = final_heights.get(node, 0)
@@ -115,8 +114,9 @@ def check_questions(history: History) -> Observations:
                 yield not is_due, f"{post.describe_request()}: accepted without a question"
 
 
-def get_allowed_read_statuses(read: Exchange) -> set[int]:
-    if read.path.startswith("/v1/blocks/"):
+def get_allowed_read_statuses(history: History, read: Exchange) -> set[int]:
+    may_lack_movements = history.gaps[read.node] or (history.is_upgraded and "after" not in read.query)
+    if read.path.startswith("/v1/blocks/") or (read.path == MOVEMENTS_PATH and may_lack_movements):
         return {200, 410, 503}
     return {200, 404, 503} if read.path.startswith(ENTRIES_PATH) else {200, 503}
 
@@ -153,7 +153,7 @@ def check_refusals(history: History) -> Observations:
         if exchange.status is None:
             continue
         is_read = exchange.body is None
-        allowed = get_allowed_read_statuses(exchange) if is_read else get_allowed_post_statuses(history, exchange)
+        allowed = (get_allowed_read_statuses if is_read else get_allowed_post_statuses)(history, exchange)
         is_problem = exchange.headers.get("content-type") == "application/problem+json" and "detail" in exchange.reply
         has_retry_after = exchange.status not in (429, 503) or "retry-after" in exchange.headers
         is_correct = exchange.status in allowed and (exchange.is_success() or is_problem) and has_retry_after

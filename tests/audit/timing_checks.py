@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from math import inf
 
-from .formats import Json
+from .formats import Exchange, Json
 from .history import History, Observations, Submission
 
 DEADLINE_S = 45
@@ -46,7 +46,7 @@ class Assumptions:
 def get_latencies(history: History) -> Iterator[tuple[Submission, float, bool]]:
     """Yield each accepted entry, the seconds from the accepted POST to its final status, and if a deadline applies."""
     assumptions = Assumptions(history)
-    for submission in history.submissions.values():
+    for submission in (each for each in history.submissions.values() if each.depot not in history.hostile_starts_s):
         for accepted in submission.get_replies("pending")[:1]:
             final_s = next((each.received_s for each in submission.get_replies("committed", "unknown")), inf)
             end_s = min(final_s, accepted.sent_s + DEADLINE_S)
@@ -61,12 +61,26 @@ def check_deadline(history: History) -> Observations:
             yield latency_s <= DEADLINE_S, f"{submission} took {latency_s:.1f} s from {submission.exchanges[0].sent_s}"
 
 
+def follows_pending_message(history: History, post: Exchange) -> bool:
+    """Return whether `post` is a message, and another message of its depot may have been pending."""
+    return (
+        post.body is not None
+        and post.body["kind"] == "message"
+        and any(
+            any(each.sent_s < post.received_s for each in other.exchanges if each.status in (None, 202, 504))
+            and all(each.received_s > post.sent_s for each in other.get_replies("committed"))
+            for other in history.submissions.values()
+            if other.depot == post.node and other.id != post.body["id"] and '"message"' in other.content
+        )
+    )
+
+
 def check_admission(history: History) -> Observations:
     """With at most f faulty nodes, a depot below 0.5 entries/s gets no 429, and a 503 only while it recovers."""
     assumptions = Assumptions(history)
     accepted_times: dict[int, list[float]] = defaultdict(list)
     for post in history.posts:
-        is_refused = post.status == 429 or (
+        is_refused = (post.status == 429 and not follows_pending_message(history, post)) or (
             post.status == 503 and not assumptions.is_recovering(post.node, post.sent_s)
         )
         start_s = post.sent_s - DEADLINE_S
@@ -79,12 +93,18 @@ def check_admission(history: History) -> Observations:
 
 
 def get_outage_recoveries_s(history: History) -> Iterator[float]:
-    """Yield, for each fault of more than f nodes, the seconds from its end until a read shows a new block."""
-    for fault in history.faults:
-        if fault.kind != "clock_step" and len(fault.nodes) > history.max_faulty:
-            height = history.get_highest_height(fault.end_s)
-            reads = (each for each in history.get_successes("/v1/balances") if not each.reply["stale"])
-            yield next((each.received_s for each in reads if each.reply["height"] > height), inf) - fault.end_s
+    """Yield, for each fault of more than f nodes, the seconds from its end until a read shows a new block.
+
+    If another such fault interrupts the recovery before its limit, only that one counts.
+    """
+    outages = [each for each in history.faults if each.kind != "clock_step" and len(each.nodes) > history.max_faulty]
+    for fault in outages:
+        height = history.get_highest_height(fault.end_s)
+        reads = (each for each in history.get_successes("/v1/balances") if not each.reply["stale"])
+        recovery_s = next((each.received_s for each in reads if each.reply["height"] > height), inf) - fault.end_s
+        end_s = fault.end_s + min(recovery_s, OUTAGE_RECOVERY_S)
+        if not any(other.start_s < end_s and fault.end_s < other.end_s for other in outages):
+            yield recovery_s
 
 
 def check_outage_recovery(history: History) -> Observations:
@@ -109,7 +129,7 @@ def check_catch_up(history: History) -> Observations:
     assumptions = Assumptions(history)
     for fault in (fault for fault in assumptions.faults if fault.kind != "hostile"):
         for node in fault.nodes:
-            limit_s = fault.end_s - get_missing_history_start_s(history, node, fault.start_s) + CATCH_UP_MARGIN_S
+            limit_s = fault.end_s - get_missing_history_start_s(history, node, fault.end_s) + CATCH_UP_MARGIN_S
             duration_s = history.get_ready_time_s(node, fault.end_s) - fault.end_s
             if assumptions.hold_between(node, fault.end_s, fault.end_s + min(duration_s, limit_s)):
                 description = f"node {node} after the {fault.kind} that ended at {fault.end_s:.1f}"

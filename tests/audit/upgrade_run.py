@@ -22,7 +22,7 @@ class UpgradedCluster(LocalCluster):
     def get_program(self, process_name: str) -> Path:
         return self.program if process_name in self.upgraded_names else self.old_program
 
-    def get_officers_program(self) -> Path:
+    def get_first_officers_program(self) -> Path:
         """Release 0.1.0 lacks the workload's operations, so those follow its upgrade."""
         result = subprocess.run([self.old_program, "admin", "propose", "set-late-issues", "-h"], capture_output=True)
         return self.old_program if result.returncode == 0 else self.program

@@ -12,9 +12,10 @@ SHARED_CARDS = range(140)
 REGISTERED_CARDS = range(40, 140)
 SHARED_CARD_PROBABILITY = 0.1
 # Supervisors register these, and split and merge their households.
-PROVISIONAL_CARDS = range(200, 260)
+PROVISIONAL_CARDS = range(200, 300)
 # Officers register these with one person each and a home depot, and enable the offline counter.
-HOME_CARDS = range(300, 600)
+HOME_CARDS = range(300, 900)
+MAX_DEPOT_HOME_CARDS = 8
 HOME_CARD_PROBABILITY = 0.05
 MAX_REGISTERED_SIZE = 6
 TWIN_PROBABILITY = 0.01
@@ -36,13 +37,17 @@ KIND_WEIGHTS = BASIC_WEIGHTS | {
     "split_household": 3,
     "merge_household": 3,
     "provisional_basket": 5,
-    "request_stock": 1,
+    "household_item": 5,
+    "request_stock": 2,
     "message": 1,
     "hold_lot": 2,
 }
 ITEM_WEIGHTS = {"rice": 6, "diesel": 3, "paracetamol": 1}
 # Only this item is counted. Its late documents and reversals start with rule version 4.
 COUNTED_ITEM = "soap"
+# Officers limit this item per household, whatever its size.
+HOUSEHOLD_ITEM = "tarpaulin"
+HOUSEHOLD_ITEM_LIMIT = 2
 LOT_GOODS = {"item": "amoxicillin", "lot": "AX-7"}
 EXPIRED_DATE = "2020-01-31"
 # It precedes every count.
@@ -51,8 +56,8 @@ EXPIRY_DATES = ("2098-01-31", "2099-07-31", EXPIRED_DATE)
 REVERSED_KINDS = ("issue", "basket", "late_issue", "receive", "transfer", "write_off")
 CHANGE_KINDS = ("register", "split_household", "merge_household")
 TARGET_COUNT = 20
-# A depot stays within the limits of open requests, with twins, and of pending messages.
-MAX_KIND_COUNTS = {"request_stock": 8, "message": 1}
+# A depot stays within the limits of open requests and daily messages, with twins.
+MAX_KIND_COUNTS = {"request_stock": 8, "message": 10}
 
 
 def is_reversal_counted(entry: Json) -> bool:
@@ -61,7 +66,7 @@ def is_reversal_counted(entry: Json) -> bool:
 
 
 def list_home_cards(depot: int, depot_count: int) -> range:
-    return HOME_CARDS[depot::depot_count][:2]
+    return HOME_CARDS[depot::depot_count][:MAX_DEPOT_HOME_CARDS]
 
 
 def choose_weighted(weights: dict[str, int], generator: random.Random) -> str:
@@ -69,11 +74,11 @@ def choose_weighted(weights: dict[str, int], generator: random.Random) -> str:
 
 
 def generate_arrivals(
-    depot_count: int, rate_per_s: float, duration_s: float, generator: random.Random
+    depots: list[int], rate_per_s: float, duration_s: float, generator: random.Random
 ) -> Iterator[tuple[float, int, str, int]]:
     """Yield (time in seconds, depot, key of `KIND_WEIGHTS`, entry count). The busiest of 150 depots has 18%."""
-    zipf_weights = [1 / rank for rank in range(1, depot_count + 1)]
-    depots, time_s, reshuffle_s = list(range(depot_count)), 0.0, 0.0
+    zipf_weights = [1 / rank for rank in range(1, len(depots) + 1)]
+    depots, time_s, reshuffle_s = depots.copy(), 0.0, 0.0
     while time_s < duration_s:
         if time_s >= reshuffle_s:
             generator.shuffle(depots)
@@ -85,10 +90,14 @@ def generate_arrivals(
 
 
 class Workload:
-    """Creates the entries of each arrival. Some refer to earlier ones, whose results `record_commit` supplies."""
+    """Creates the entries of each arrival. Some refer to earlier ones, whose results `record_commit` supplies.
 
-    def __init__(self, depot_count: int, generator: random.Random) -> None:
+    Officers suspend hostile depots, so only `honest_depots` are counterparties and homes.
+    """
+
+    def __init__(self, depot_count: int, honest_depots: list[int], generator: random.Random) -> None:
         self.depot_count = depot_count
+        self.honest_depots = honest_depots
         self.generator = generator
         # Set once rule version 2 and the officers' operations are in force. Until then only `BASIC_WEIGHTS` apply.
         self.ledger_date: str | None = None
@@ -124,19 +133,33 @@ class Workload:
 
     def create_entries(self, depot: int, kind: str, entry_count: int) -> list[Json]:
         if kind == "visit":
-            card = self.choose_card()
+            card = self.choose_card(depot)
             entries = [{"kind": "issue", "household": card} | self.choose_goods(10) for _ in range(entry_count)]
         else:
             is_available = kind in BASIC_WEIGHTS or self.ledger_date is not None
             fields = self.create_fields(depot, kind) if is_available else None
             entries = [{"kind": kind} | fields if fields else self.create_recipient_issue()]
         # Equal content under another id is a second entry, not a retry.
-        has_twin = self.generator.random() < TWIN_PROBABILITY and kind != "message"
-        return entries + entries[-1:] if has_twin else entries
+        return entries + entries[-1:] if self.generator.random() < TWIN_PROBABILITY else entries
 
-    def choose_card(self) -> int:
+    def choose_counterparty(self, depot: int) -> int:
+        """Return another depot, in half of the cases one that has requested stock."""
+        requesters = [other for other, kind in self.kind_counts if kind == "request_stock" and other != depot]
+        others = [other for other in self.honest_depots if other != depot]
+        return self.generator.choice(self.generator.choice([requesters or others, others]))
+
+    def choose_home_card(self, depot: int, own_probability: float) -> int:
+        home = depot if self.generator.random() < own_probability else self.choose_counterparty(depot)
+        return self.generator.choice(list_home_cards(home, self.depot_count))
+
+    def choose_provisional_card(self, depot: int, own_probability: float) -> int:
+        own_cards = [card for card, home in self.home_depots.items() if home == depot]
+        is_own = own_cards and self.generator.random() < own_probability
+        return self.generator.choice(own_cards if is_own else list(self.home_depots))
+
+    def choose_card(self, depot: int) -> int:
         if self.has_registration and self.generator.random() < HOME_CARD_PROBABILITY:
-            return self.generator.choice(list_home_cards(self.generator.randrange(self.depot_count), self.depot_count))
+            return self.choose_home_card(depot, 0.5)
         if self.generator.random() < SHARED_CARD_PROBABILITY:
             return self.generator.choice(self.cards)
         return random.Random(self.generator.randrange(HOUSEHOLD_COUNT)).randrange(10**8, 10**9)
@@ -158,7 +181,7 @@ class Workload:
         generator = self.generator
         match kind:
             case "basket":
-                return {"household": self.choose_card(), "lines": self.choose_lines(10)}
+                return {"household": self.choose_card(depot), "lines": self.choose_lines(10)}
             case "receive" if generator.random() < 0.3:
                 return LOT_GOODS | {"quantity": generator.randint(1, 200), "expires_on": EXPIRY_DATES[0]}
             case "receive" if self.has_rule_version_4:
@@ -168,7 +191,7 @@ class Workload:
             case "transfer":
                 is_convoy = self.ledger_date is not None and generator.random() < 0.3
                 goods = {"lines": self.choose_lines(200), "reference": "TRK-1"} if is_convoy else self.choose_goods(200)
-                return goods | {"counterparty": (depot + generator.randrange(1, self.depot_count)) % self.depot_count}
+                return goods | {"counterparty": self.choose_counterparty(depot)}
             case "confirm" | "return":
                 return self.create_waybill_fields(depot, kind)
             case "count":
@@ -180,19 +203,19 @@ class Workload:
                 goods = {"item": COUNTED_ITEM, "quantity": generator.randint(1, 900), "occurred_on": LATE_DOCUMENT_DATE}
                 return goods | {"kind": generator.choice(["receive", "write_off"])}
             case "late_issue":
-                return self.choose_goods(10) | {"household": self.choose_card(), "issued_on": self.ledger_date}
+                return self.choose_goods(10) | {"household": self.choose_card(depot), "issued_on": self.ledger_date}
             case "correct_expiry":
                 return LOT_GOODS | {"expires_on": generator.choice(EXPIRY_DATES)}
             case "replace_card":
                 card = generator.choice(self.cards[REGISTERED_CARDS.start :])
                 self.cards.append(10**9 + len(self.cards))
                 return {"household": card, "new_card": self.cards[-1]}
-            case "register" | "split_household" | "merge_household" | "provisional_basket":
+            case "register" | "split_household" | "merge_household" | "provisional_basket" | "household_item":
                 return self.create_registration_fields(depot, kind) if self.has_registration else None
             case "request_stock" | "message" | "hold_lot":
                 return self.create_office_fields(depot, kind) if self.has_rule_version_4 else None
             case "flag":
-                return {"household": self.choose_card()}
+                return {"household": self.choose_card(depot)}
             case "supply" | "late_document":
                 return None
         targets = (self.counted_targets if kind == "reverse_counted" else self.targets)[depot]
@@ -209,20 +232,23 @@ class Workload:
         self.kind_counts[depot, kind] += 1
         if self.kind_counts[depot, kind] > MAX_KIND_COUNTS[kind]:
             return None
-        content: Json = {"text": "=Route fermée <b>"} if kind == "message" else {"lines": self.choose_lines(200)}
-        return content | self.generator.choice([{}, {"counterparty": (depot + 1) % self.depot_count}])
+        text = f"=Route {self.kind_counts[depot, kind]} fermée <b>"
+        content: Json = {"text": text} if kind == "message" else {"lines": self.choose_lines(200)}
+        return content | self.generator.choice([{}, {"counterparty": self.choose_counterparty(depot)}])
 
     def create_registration_fields(self, depot: int, kind: str) -> Json:
         generator = self.generator
         if kind == "register" or not self.home_depots:
             size = generator.randint(2, MAX_REGISTERED_SIZE + 1)
             return {"kind": "register", "household": generator.choice(PROVISIONAL_CARDS), "size": size}
-        fields: Json = {"household": generator.choice(list(self.home_depots))}
+        fields: Json = {"household": self.choose_provisional_card(depot, 0.7)}
+        if kind == "household_item":
+            card = generator.choice([fields["household"], fields["household"], self.choose_card(depot)])
+            return {"kind": "issue", "item": HOUSEHOLD_ITEM, "quantity": 1, "household": card}
         if kind == "split_household":
             return fields | {"new_card": generator.choice(PROVISIONAL_CARDS), "size": generator.randint(1, 2)}
         if kind == "merge_household":
-            cards = [card for card, home in self.home_depots.items() if home == depot] or list(self.home_depots)
-            return fields | {"new_card": generator.choice(cards)} | generator.choice([{}, {"size": 1}])
+            return fields | {"new_card": self.choose_provisional_card(depot, 1)} | generator.choice([{}, {"size": 1}])
         basket = fields | {"kind": "basket", "lines": self.choose_lines(25)}
         return basket | ({"kind": "late_issue", "issued_on": self.ledger_date} if generator.random() < 0.2 else {})
 
