@@ -99,3 +99,61 @@ independent loss: 24,217 entries, 85 blocks and 274,822 requests. A power cut dr
 A run of minutes does not reach height 4,096. So the run with checkpoints used a build with `CHECKPOINT_INTERVAL_BLOCKS = 16`, and
 `tests/audit/run local --nodes 7 --rate-per-s 4 --duration-s 260` on one machine. It was otherwise the same commit.
 Three nodes installed a checkpoint, and all 17 checks passed. The record has 82 replies with 410 and 132 `unknown` entries.
+
+## The audit of release 0.4.0
+
+The auditor was again a model that had written none of the product. It took the promises from the user's request, the requirements and the manual.
+
+| Promise | Check of the record |
+|---|---|
+| A block commits only once a quorum has signed its state root, and the genesis suffices to verify that, across changes of the committee | `check_certificates`, `check_hash_chain` |
+| Honest nodes have the same entries in the same order | `check_agreement` |
+| Stock, allowances, rations per household, registrations, holds, waybills and approvals follow the manual's rules | `check_ledger_rules`, on every outcome |
+| A read is exact at its height: balances, households, transfers, lots, requests, messages, proposals, and the valley's stock | `check_ledger_rules`, on every read |
+| A client of the feed sees each movement once, at any node and across restarts | `check_movement_feed` |
+| A `committed` entry survives every fault; a `pending` one survives with its disk | `check_committed_entries`, `check_submission_durability` |
+| A retry never applies twice, a refused entry never applies, and `unknown` has a cause | `check_single_application`, `check_unknown_replies` |
+| Heights never fall, and a restarted node answers only once it has caught up | `check_read_heights`, `check_stale_reads` |
+| An offline handover is booked once, and is forgotten only with a disk | `check_offline_bookings`, `check_offline_durability` |
+| Under `home_depot` no household collects twice | `check_home_collections`, `check_offline_allowances` |
+| A vote is on disk before it is on air | `check_vote_records`, in the run with losses of power |
+| Questions and refusals are the documented ones | `check_questions`, `check_refusals` |
+| 450 slots; 0.5 entries/s for each depot | `check_deadline`, `check_admission` |
+| Commits resume within 60 s of a power cut of all; a returning node catches up within its missing history plus 30 s | `check_outage_recovery`, `check_catch_up` |
+| Once faults end, every entry is final and every node has it | `check_completion` |
+| A stalled node says so, and none claims lost disks without cause | `check_stall_reports`, `check_lost_disk_reports` |
+| An exported archive replays to the same roots | `export archive` and `verify`, at the end of `local` and `full` |
+
+No record covers these, which rest on the tests that [guarantees.md](../docs/guarantees.md) names: checkpoints (a run ends below height 4,096), the change of a ration period or a date,
+jamming, terrain, secrecy on air, the duty cycle, limits of memory and CPU, roles of tokens, damaged disks, imports and the console. The model has no acknowledgements,
+so it does not verify that a moved household waits, and only households that never move are served offline.
+
+`coverage.py` fails a full run that lacks any entry kind, read, fault or change, because a check without a case cannot fail.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How the faults of `full` combine | Groups of f / 3, three at a time | f nodes in turn, as in `local`. At 150 nodes a group still catches up when the next one fails, so more than f are faulty and the deadline hardly ever applies. |
+| How a device notices a lost offline entry | It reads the entry before it resends it | Only resending, as before. The node books the copy, so that hid a loss. |
+| The nodes' ports | Below the kernel's ephemeral range | Port 0. On a busy machine, other programs took 3 of 150 ports before the nodes had started. |
+
+### Finds from reading the office work
+
+Both were repeated on real processes, and fixed in the rules before the audit's runs.
+
+| Trigger | Wrong answer |
+|---|---|
+| A household merges by mistake into one that has collected a ration per household, and the merge is reversed on that date | It was charged with that collection, and refused its own until the period ended. |
+| A waybill that has filled a request is reversed or lost after its replacement has been booked | The request stayed open although its goods had arrived. |
+
+### The question for separate machines
+
+Do confirmed entries, vote records and offline handovers survive real losses of power during an upgrade from `b89946e`? SIGKILL cannot answer that, since
+it keeps the page cache. Run 5 had real losses, but preceded the vote record, the offline counter, `fdatasync` and the migration to database version 6.
+
+Three machines are the fewest that can answer: one that keeps its power for the medium and the clients, one with f = 3 of ten nodes, and one with the other seven.
+
+| Difficulty | Method |
+|---|---|
+| The migration of a small database takes 30 ms, and no loss of power can be aimed at that | `start-nodes --freeze-after` stops each node with SIGSTOP some writes into it. The loss then drops what it has not synced. |
+| Clients see no votes | Before each start, `node.votes` is decoded. Its height must reach every known block whose certificate has that node's signature. |
+| A loss that drops nothing proves nothing | Each start leaves an unsynced file, and the run fails unless later starts miss it. A rehearsal with SIGKILL failed in just that way. |

@@ -5,6 +5,7 @@ import asyncio
 import json
 import resource
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 from . import power_machine
@@ -59,6 +60,7 @@ def create_parser() -> argparse.ArgumentParser:
     record.add_argument("--manifest", type=resolve_path, required=True, help="the cluster.json that `provision` wrote")
     record.add_argument("--output", type=Path, required=True, help="the record, as gzipped JSON lines")
     record.add_argument("--hostile-depots", type=int, nargs="*", default=[], help="depots that will turn hostile")
+    record.add_argument("--no-publications", action="store_true", help="publish no proposals during the load")
     start_medium = add_command("start-medium", parents=[program, machine], help="start the medium in the background")
     start_medium.add_argument("--listen-address", required=True, metavar="IP:PORT")
     start_medium.add_argument("--nodes", type=int, required=True)
@@ -85,7 +87,7 @@ def read_history(genesis_path: Path, record_path: Path, fault_log_path: Path) ->
 
 def get_load(arguments: argparse.Namespace) -> Load:
     values = (arguments.rate_per_s, arguments.duration_s, arguments.phase_timeout_s, arguments.seed)
-    return Load(*values, arguments.collection, vars(arguments).get("hostile_depots", []))
+    return Load(*values, arguments.collection)
 
 
 def run_local_audit(arguments: argparse.Namespace) -> bool:
@@ -131,7 +133,12 @@ def run_command(arguments: argparse.Namespace) -> bool:
             provision_cluster(arguments.program, arguments.output, arguments.node_addresses, medium_addresses)
         case "record":
             programs = (arguments.old_program or arguments.program, arguments.program)
-            asyncio.run(record_cluster(*programs, arguments.manifest, get_load(arguments), arguments.output))
+            load = replace(
+                get_load(arguments),
+                hostile_depots=arguments.hostile_depots,
+                has_publications=not arguments.no_publications,
+            )
+            asyncio.run(record_cluster(*programs, arguments.manifest, load, arguments.output))
         case "start-medium":
             power_machine.start_medium(arguments.program, arguments.listen_address, arguments.nodes, arguments.logs)
         case "stop-medium":

@@ -5,6 +5,7 @@ import json
 import random
 import sys
 import time
+from contextlib import suppress
 from dataclasses import replace
 from itertools import cycle
 from pathlib import Path
@@ -32,7 +33,12 @@ class FullCluster(LocalCluster):
             raise ValueError(f"node_count is {node_count}, expected at least {MIN_NODE_COUNT}")
         nodes = iter(random.Random(load.seed).sample(range(1, node_count), node_count - 1))
         self.groups = {name: [next(nodes) for _ in range((node_count - 1) // 9)] for name in GROUP_NAMES}
-        super().__init__(program, output_directory, node_count, replace(load, hostile_depots=self.groups["hostile"]))
+        super().__init__(
+            program,
+            output_directory,
+            node_count,
+            replace(load, hostile_depots=self.groups["hostile"], has_publications=False),
+        )
         self.victims = {"cut_off": self.groups["cut_off"]}
         # One coordinator of each list fails in its term.
         self.coordinators = [self.groups["crash"][0], *(next(nodes) for _ in range(COORDINATOR_COUNT - 1))]
@@ -64,17 +70,15 @@ class FullCluster(LocalCluster):
             self.run_fault("rollback", cut_off[0::4], 0.50, 0.51, copy_share=0.46),
             self.run_fault("wipe", cut_off[1::4], 0.50, 0.51),
             self.run_fault("crash", cut_off[2::4], 0.46, 0.48),
-            self.run_final_faults(),
+            self.run_fault("crash", list(range(self.node_count)), 0.80, 0.82),
+            self.run_officers(),
         )
 
-    async def run_final_faults(self) -> None:
-        """Kill all nodes once the officers are done, but at the latest in time for further load."""
-        changes = asyncio.create_task(self.run_officers_changes())
-        await self.sleep_until(0.80)
-        await asyncio.wait([changes], timeout=0.05 * self.load.duration_s)
-        start_share = (time.time() - self.load_start_s) / self.load.duration_s
-        await self.run_fault("crash", list(range(self.node_count)), start_share, start_share + 0.02)
-        await asyncio.wait_for(changes, self.load.phase_timeout_s)
+    async def run_officers(self) -> None:
+        """Changes that are unfinished at the end of the load are given up, which `check_coverage` reports."""
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self.run_officers_changes(), self.load.duration_s)
+        await self.run_publications()
 
     async def sleep_until(self, share: float) -> None:
         await asyncio.sleep(self.load_start_s + share * self.load.duration_s - time.time())
@@ -107,25 +111,35 @@ class FullCluster(LocalCluster):
             coalition = [path for other, path in configs.items() if other != node]
             assignment = {"kind": {"Byzantine": strategy}, "position": position, "coalition_configs": coalition}
             self.write_assignment(node, assignment)
+        endpoints, officer = read_endpoints(self.output_directory / "cluster.json"), self.get_officer()
+        depots = " ".join(map(str, nodes))
         try:
-            await self.apply_change(0.13, "set-coordinators", self.next_coordinators)
-            await self.apply_change(0.22, "suspend-depots", nodes)
+            await self.sleep_until(0.06)
+            change = ["set-coordinators", *map(str, self.next_coordinators)]
+            await officer.apply_by_radio(change, endpoints[0], endpoints[self.coordinators[1]])
+            self.print_event("other coordinators apply")
+            # By radio, the link key for 150 depots takes 15 steps of one commit each.
+            await self.sleep_until(0.20)
+            await officer.submit_files(endpoints, [f"admin propose suspend-depots {depots}"])
+            self.print_event("the hostile depots are suspended")
             await self.sleep_until(0.42)
             self.hostile_nodes.clear()
-            for node in nodes:
+            for node in (node for node in nodes if self.processes[f"node-{node}"].poll() is None):
                 self.begin_fault("crash", node)
                 self.end_fault("crash", node)
-            await self.apply_change(0.42, "resume-depots", nodes)
+            await officer.submit_files(endpoints, [f"admin propose resume-depots {depots}"])
+            self.print_event("the suspended depots are resumed")
         finally:
             self.faults.append(Fault("hostile", nodes, start_s, time.time()))
 
-    async def apply_change(self, start_share: float, operation: str, depots: list[int]) -> None:
-        await self.sleep_until(start_share)
-        endpoints = read_endpoints(self.output_directory / "cluster.json")
-        officer = Officer(self.program, self.output_directory / "officer.key")
-        self.print_event(f"{operation} is proposed")
-        await officer.apply_by_radio([operation, *map(str, depots)], endpoints[0], endpoints[self.coordinators[1]])
-        self.print_event(f"{operation} applies")
+    async def run_publications(self) -> None:
+        endpoints, generator = read_endpoints(self.output_directory / "cluster.json"), random.Random(self.load.seed)
+        while time.time() < self.load_start_s + 0.9 * self.load.duration_s:
+            await self.get_officer().run_publication(endpoints, generator)
+            await asyncio.sleep(1)
+
+    def get_officer(self) -> Officer:
+        return Officer(self.program, self.output_directory / "officer.key")
 
     def print_event(self, text: str) -> None:
         print(f"{time.time() - self.load_start_s:.0f} s into the load: {text}", file=sys.stderr)

@@ -151,11 +151,12 @@ class ModelLedger:
             effect = self.execute_scan_withdrawal(entry, *map(int, withdrawal))
         elif "household" in entry:
             effect = Effect(negate_counts(get_goods(entry)), entry["household"])
+            self.register.defer_excess(entry["household"], get_goods(entry))
             for item, change in effect.stock.items():
                 self.stock[depot, item] = max(self.stock[depot, item], -change)
         else:
             effect = self.execute_entry(entry, position)
-        if effect is not None:
+        if effect is not None or withdrawal:
             self.booked_tags.add(key)
         return effect
 
@@ -188,8 +189,8 @@ class ModelLedger:
         ):
             return None
         if entry["kind"] == "transfer":
-            self.waybills[position] = Waybill(entry["counterparty"], goods)
-            self.office.fill_requests(entry["depot"], self.waybills[position])
+            self.waybills[position] = Waybill(entry["depot"], entry["counterparty"], goods)
+            self.office.fill_requests(self.waybills[position])
         return effect
 
     def is_barred_by_home(self, entry: Json) -> bool:
@@ -236,7 +237,7 @@ class ModelLedger:
             waybill.delivered += confirmed
             unconfirmed -= confirmed
             if "loss_reason" in entry:
-                del waybill.remainder[entry["item"]]
+                self.office.end_transit(waybill, [entry["item"]])
         return Effect(goods)
 
     def execute_return(self, entry: Json, position: tuple[int, int]) -> Effect | None:
@@ -244,10 +245,11 @@ class ModelLedger:
         waybill = self.waybills.get((sender, entry["waybill"]))
         if waybill is None or not waybill.remainder:
             return None
-        remainder, waybill.remainder = waybill.remainder, Counter()
+        remainder = waybill.remainder.copy()
+        self.office.end_transit(waybill, list(remainder))
         if sender == entry["depot"]:
             return Effect(remainder)
-        self.waybills[position] = Waybill(sender, remainder)
+        self.waybills[position] = Waybill(entry["depot"], sender, remainder)
         return Effect()
 
     def execute_reverse(self, entry: Json) -> Effect | None:
@@ -264,13 +266,13 @@ class ModelLedger:
         if is_waybill_used or not self.has_stock_for(entry["depot"], effect):
             return None
         if target in self.waybills:
-            self.waybills.pop(target).remainder.clear()
+            self.office.end_transit(self.waybills.pop(target), list(effect.stock))
         self.office.requests.pop(target, None)
         if self.holds.get(target[0]) == target:
             del self.holds[target[0]]
         del self.reversible_effects[target]
         if original.household is not None:
-            del self.register.issues[original.household][target]
+            self.register.deferred_goods[original.household] -= self.register.issues[original.household].pop(target)
         return effect
 
     def execute_replace_card(self, entry: Json) -> Effect | None:

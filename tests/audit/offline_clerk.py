@@ -41,7 +41,7 @@ class OfflineClerk(Client):
                 await self.submit_entry()
             elif counter.reply["can_open"] and self.is_serving:
                 await self.call_node(self.node, OFFLINE_COUNTER_PATH, {}, {"is_open": True})
-            elif await self.resend_entries() and counter.reply["awaits_resend"]:
+            elif await self.resend_entries(counter.reply["awaits_resend"]) and counter.reply["awaits_resend"]:
                 await self.call_node(self.node, OFFLINE_COUNTER_PATH, {}, {"has_every_device_resent": True})
             elif not (self.is_serving or self.kept_entries or counter.reply["awaits_resend"]):
                 return
@@ -60,11 +60,14 @@ class OfflineClerk(Client):
         if exchange.is_success() and "offline_tag" in exchange.reply["entry"]:
             self.kept_entries[request["id"]] = exchange.reply["entry"]
 
-    async def resend_entries(self) -> bool:
-        """Return whether the node has every kept entry."""
+    async def resend_entries(self, awaits_resend: bool) -> bool:
+        """Return whether the node has every kept entry. Unless it `awaits_resend`, stop at the first pending one."""
         for entry_id, entry in list(self.kept_entries.items()):
-            # The resend would hide that the node has lost the entry.
-            if (await self.call_node(self.node, f"{ENTRIES_PATH}/{entry_id}", {})).status not in (200, 404):
+            # Without this read, the resend would hide that the node has lost the entry.
+            lookup = await self.call_node(self.node, f"{ENTRIES_PATH}/{entry_id}", {})
+            if lookup.status not in (200, 404):
+                return False
+            if lookup.reply["status"] == "pending" and not awaits_resend:
                 return False
             exchange = await self.call_node(self.node, ENTRIES_PATH, {}, entry | {"id": entry_id})
             if not exchange.is_success():

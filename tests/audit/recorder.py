@@ -36,7 +36,14 @@ REPEAT_PROBABILITY = 0.05
 INVALID_REQUEST_PROBABILITY = 0.02
 HOSTILE_ENTRY_INTERVAL_S = 10
 MESSAGE_COUNT = 20
-VERSION_4_READ_WEIGHTS = {"/v1/transfers": 4, "/v1/lots": 4, "/v1/requests": 4, "/v1/messages": 4, OVERVIEW_PATH: 1}
+VERSION_4_READ_WEIGHTS = {
+    "/v1/transfers": 4,
+    "/v1/lots": 4,
+    "/v1/requests": 4,
+    "/v1/messages": 4,
+    PROPOSALS_PATH: 2,
+    OVERVIEW_PATH: 1,
+}
 LOAD_STARTED_LINE = "load started"
 
 
@@ -50,11 +57,14 @@ class Load:
     seed: int
     collection: str
     hostile_depots: Sequence[int] = ()
+    # An approval by radio takes the nonce of a signed file, so a run with such files publishes by itself.
+    has_publications: bool = True
 
     def format_options(self) -> list[str]:
         """Return the options of the command `record`."""
         names = ("rate_per_s", "duration_s", "phase_timeout_s", "seed", "collection")
         options = [f"--{name.replace('_', '-')}={getattr(self, name)}" for name in names]
+        options += [] if self.has_publications else ["--no-publications"]
         return [*options, "--hostile-depots", *map(str, self.hostile_depots)]
 
 
@@ -158,21 +168,12 @@ class Recorder:
         self.workload.has_registration = True
 
     async def run_approvals(self) -> None:
-        """During the load, publish and decide proposals, and read the pending ones.
-
-        A depot has one incomplete message at a time, so node 0 is left to other operations.
-        """
+        """During the load, publish and decide proposals."""
         end_s, generator = time.time() + self.load.duration_s, random.Random(self.load.seed)
-        client, nodes = Client("proposals", self.transport), [self.nodes[depot] for depot in self.honest_depots[1:]]
-        while time.time() < end_s:
-            if not self.workload.has_registration:
-                await asyncio.sleep(MONITOR_INTERVAL_S)
-                continue
-            publication = asyncio.create_task(self.officer.run_publication(nodes, generator))
-            while not publication.done():
-                await client.call_node(generator.choice(self.nodes), PROPOSALS_PATH, {"min_height": client.height})
-                await asyncio.sleep(MONITOR_INTERVAL_S)
-            publication.result()
+        while self.load.has_publications and time.time() < end_s:
+            if self.workload.has_registration:
+                await self.officer.run_publication(self.nodes, generator)
+            await asyncio.sleep(READ_INTERVAL_S)
 
     async def follow_feed(self, client: FeedClient) -> None:
         while not self.workload.has_rule_version_4:
@@ -225,7 +226,7 @@ class Recorder:
             weights |= VERSION_4_READ_WEIGHTS if self.workload.has_rule_version_4 else {}
             if (path := choose_weighted(weights, self.generator)) == HOUSEHOLDS_PATH:
                 path += str(self.generator.choice([*SHARED_CARDS, *PROVISIONAL_CARDS, *HOME_CARDS[:20]]))
-            elif path != OVERVIEW_PATH:
+            elif path not in (PROPOSALS_PATH, OVERVIEW_PATH):
                 query["depot"] = self.generator.randrange(len(self.nodes))
             query |= {"limit": MESSAGE_COUNT} if path == "/v1/messages" else {}
             await client.call_node(self.generator.choice(self.nodes), path, query)

@@ -1,7 +1,7 @@
 """The rules for registration at the depot in docs/ledger.md.
 
 It relies on the workload's restrictions: officers review no change, the daily count suffices, these households' cards
-are never replaced, and a late issue is dated no later than any change.
+are never replaced or served offline, and a late issue is dated no later than any change.
 """
 
 from collections import Counter, defaultdict
@@ -42,6 +42,8 @@ class ModelRegister:
         self.provisional_changes: dict[Position, Change] = {}
         # By household, the goods of each standing issue.
         self.issues: dict[int, dict[Position, Counter[str]]] = defaultdict(dict)
+        # By household, what offline issues have given beyond its allowance. That counts in the next period.
+        self.deferred_goods: dict[int, Counter[str]] = defaultdict(Counter)
         self.late_issues: set[Position] = set()
 
     def get_size(self, card: int) -> int:
@@ -62,7 +64,16 @@ class ModelRegister:
                 brought_issues[change] = set(change.earlier_issues).union(*arrivals)
         return set(self.issues[card]).union(*(each for change, each in brought_issues.items() if change.target == card))
 
+    def defer_excess(self, card: int, goods: Counter[str]) -> None:
+        """Defer what a new offline issue of `goods` gives beyond the remaining allowance."""
+        for item in goods.keys() & self.limits.keys():
+            remaining_quantity = max(self.get_limit(card, item) - self.compute_used(card, item), 0)
+            self.deferred_goods[card][item] += max(goods[item] - remaining_quantity, 0)
+
     def compute_used(self, card: int, item: str) -> int:
+        return self.compute_collected(card, item) - self.deferred_goods[card][item]
+
+    def compute_collected(self, card: int, item: str) -> int:
         """Return what has been collected against the shares of the present members of `card`."""
         if item == HOUSEHOLD_ITEM:
             cards = {card, *(change.source for change in self.list_family_changes({card}) if change.source is not None)}

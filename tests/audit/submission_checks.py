@@ -96,6 +96,16 @@ def check_completion(history: History) -> Observations:
         yield height >= highest_height, f"node {node} ended at height {height}, expected >= {highest_height}"
 
 
+def is_from_rule_version_2(history: History, post: Exchange) -> bool:
+    """Return whether `post` returns or reverses a waybill that may have committed before rule version 3."""
+    assert post.body is not None
+    statuses = (each.reply for each in history.get_successes("/v1/status"))
+    height = min(status["height"] for status in statuses if status.get("rule_version", 1) >= 3)
+    blocks = (block for block in history.blocks.values() if block["height"] <= height)
+    entry_count = sum(entry["depot"] == post.node for block in blocks for entry in block["entries"])
+    return any(post.body.get(name, inf) < entry_count for name in ("waybill", "target_sequence"))
+
+
 def check_questions(history: History) -> Observations:
     """Under rule version 4 a count without its statement is asked for it, and no other request meets a question."""
     for submission in history.submissions.values():
@@ -107,6 +117,8 @@ def check_questions(history: History) -> Observations:
                 is_due = lacks_statement and question["code"] == "unbooked_documents"
                 # Release 0.1.0 stored no movements, so a node cannot exclude a count among its entries.
                 is_due |= history.genesis["version"] == 1 and question["code"] == "counted_goods"
+                # Rule versions 1 and 2 logged no count that matched, so a receiver may have counted an older load.
+                is_due |= question["code"] == "counted_by_receiver" and is_from_rule_version_2(history, post)
                 yield is_due, f"{post.describe_request()}: asked {question}"
             elif post is posts[0] and lacks_statement and post.is_success():
                 statuses = (each for each in history.statuses[post.node] if each.received_s < post.sent_s)
