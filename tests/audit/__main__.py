@@ -25,7 +25,7 @@ from .upgrade_run import UpgradedCluster
 def create_parser() -> argparse.ArgumentParser:
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--rate-per-s", type=float, default=40, help="entries per second over all depots")
-    load.add_argument("--duration-s", type=float, default=320, help="the duration of the load")
+    load.add_argument("--duration-s", type=float, default=300, help="the duration of the load")
     load.add_argument("--phase-timeout-s", type=float, default=240, help="the longest wait before and after the load")
     load.add_argument("--seed", type=int, default=1)
     load.add_argument("--collection", choices=["any_depot", "home_depot"], default="any_depot", help="the policy")

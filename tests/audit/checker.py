@@ -26,6 +26,7 @@ CHECKS: list[Check] = [
     submission_checks.check_questions,
     submission_checks.check_refusals,
     offline_checks.check_offline_bookings,
+    offline_checks.check_offline_withdrawals,
     offline_checks.check_offline_durability,
     offline_checks.check_home_collections,
     offline_checks.check_offline_allowances,

@@ -40,9 +40,9 @@ class FullCluster(LocalCluster):
             replace(load, hostile_depots=self.groups["hostile"], has_publications=False),
         )
         self.victims = {"cut_off": self.groups["cut_off"]}
-        # One coordinator of each list fails in its term.
-        self.coordinators = [self.groups["crash"][0], *(next(nodes) for _ in range(COORDINATOR_COUNT - 1))]
-        self.next_coordinators = [self.groups["pause"][0], *(next(nodes) for _ in range(COORDINATOR_COUNT - 1))]
+        self.coordinators = [next(nodes) for _ in range(COORDINATOR_COUNT)]
+        # Two of them fail in turn.
+        self.next_coordinators = [self.groups["crash"][0], self.groups["pause"][0], next(nodes)]
         self.hostile_nodes = set(self.groups["hostile"])
         self.load_start_s = 0.0
 
@@ -62,7 +62,7 @@ class FullCluster(LocalCluster):
     async def inject_faults(self) -> None:
         self.load_start_s, cut_off = time.time(), self.groups["cut_off"]
         await asyncio.gather(
-            self.run_fault("wipe", self.groups["wipe"], 0.04, 0.06),
+            self.run_fault("wipe", self.groups["wipe"], 0.02, 0.04),
             self.run_fault("crash", self.groups["crash"], 0.09, 0.15),
             self.run_fault("pause", self.groups["pause"], 0.27, 0.33),
             # These depots serve offline, and most of them lose power or a disk meanwhile.
@@ -102,24 +102,18 @@ class FullCluster(LocalCluster):
             self.end_fault(kind, node)
 
     async def run_officers_changes(self) -> None:
-        """Under attack, name other coordinators and suspend the hostile depots. Then resume those with honest nodes."""
-        nodes = self.groups["hostile"]
-        await self.sleep_until(0.02)
-        start_s = time.time()
-        configs = {node: str(get_node_directory(self.output_directory, node) / "node.toml") for node in nodes}
-        for position, (node, strategy) in enumerate(zip(nodes, cycle(STRATEGIES))):
-            coalition = [path for other, path in configs.items() if other != node]
-            assignment = {"kind": {"Byzantine": strategy}, "position": position, "coalition_configs": coalition}
-            self.write_assignment(node, assignment)
+        """Name other coordinators. Suspend the depots that then attack, and resume them with honest nodes."""
         endpoints, officer = read_endpoints(self.output_directory / "cluster.json"), self.get_officer()
-        depots = " ".join(map(str, nodes))
+        change = ["set-coordinators", *map(str, self.next_coordinators)]
+        await officer.apply_by_radio(change, endpoints[0], endpoints[self.coordinators[0]])
+        self.print_event("other coordinators apply")
+        nodes, depots = self.groups["hostile"], " ".join(map(str, self.groups["hostile"]))
+        await self.sleep_until(0.10)
+        start_s = time.time()
+        self.start_attack(nodes)
         try:
-            await self.sleep_until(0.06)
-            change = ["set-coordinators", *map(str, self.next_coordinators)]
-            await officer.apply_by_radio(change, endpoints[0], endpoints[self.coordinators[1]])
-            self.print_event("other coordinators apply")
-            # By radio, the link key for 150 depots takes 15 steps of one commit each.
-            await self.sleep_until(0.20)
+            await self.sleep_until(0.18)
+            # By radio, the link key for 150 depots would take five steps of one commit each.
             await officer.submit_files(endpoints, [f"admin propose suspend-depots {depots}"])
             self.print_event("the hostile depots are suspended")
             await self.sleep_until(0.42)
@@ -131,6 +125,14 @@ class FullCluster(LocalCluster):
             self.print_event("the suspended depots are resumed")
         finally:
             self.faults.append(Fault("hostile", nodes, start_s, time.time()))
+
+    def start_attack(self, nodes: list[int]) -> None:
+        self.print_event(f"{len(nodes)} nodes turn hostile")
+        configs = {node: str(get_node_directory(self.output_directory, node) / "node.toml") for node in nodes}
+        for position, (node, strategy) in enumerate(zip(nodes, cycle(STRATEGIES))):
+            coalition = [path for other, path in configs.items() if other != node]
+            assignment = {"kind": {"Byzantine": strategy}, "position": position, "coalition_configs": coalition}
+            self.write_assignment(node, assignment)
 
     async def run_publications(self) -> None:
         endpoints, generator = read_endpoints(self.output_directory / "cluster.json"), random.Random(self.load.seed)

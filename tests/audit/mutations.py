@@ -311,6 +311,14 @@ def give_second_ration_offline(history: History) -> None:
         add_offline_handover(history, entry_id, limit)
 
 
+@register_mutation(offline_checks.check_offline_withdrawals)
+def withdraw_other_entry(history: History) -> None:
+    exchange, (_, entry) = find_committed_submission(history).get_replies("committed")[-1], find_ledger_entry(history)
+    exchange.reply["reversed_by"], entry["offline_tag"] = {"sequence": exchange.reply["sequence"]}, "0-0"
+    reply = exchange.reply | {"entry": entry}
+    history.exchanges.append(replace(exchange, client=OFFLINE_CLIENT, body={"target_id": "other"}, reply=reply))
+
+
 @register_mutation(offline_checks.check_offline_durability)
 def forget_offline_handover(history: History) -> None:
     add_offline_handover(history, "forgotten", 1)

@@ -29,6 +29,27 @@ def check_offline_bookings(history: History) -> Observations:
         yield is_booked and is_home, f"offline entry {entry_id} at depot {depot} is {entry}, and booked as {contents}"
 
 
+def check_offline_withdrawals(history: History) -> Observations:
+    """A withdrawal reverses no other entry than the scan that the clerk has named, also if it is resent."""
+    posts = (each for each in history.get_successes(ENTRIES_PATH) if each.client == OFFLINE_CLIENT)
+    target_ids = {
+        (each.node, each.reply["entry"]["offline_tag"]): each.body["target_id"]
+        for each in posts
+        if each.body is not None and "target_id" in each.body
+    }
+    tags: dict[int, list[str | None]] = defaultdict(list)
+    for entry in (entry for block in history.blocks.values() for entry in block["entries"]):
+        tags[entry["depot"]].append(entry.get("offline_tag"))
+    for submission in history.submissions.values():
+        for exchange in submission.get_replies("committed")[-1:]:
+            if (reversal := exchange.reply.get("reversed_by")) and (
+                tag := tags[submission.depot][reversal["sequence"]]
+            ):
+                # The reply to a withdrawal may have been lost in a crash.
+                target_id = target_ids.get((submission.depot, tag), submission.id)
+                yield target_id == submission.id, f"{submission} was reversed by the withdrawal of {target_id}"
+
+
 def check_offline_durability(history: History) -> Observations:
     """A node forgets an offline entry, or asks the devices to resend, only when it has lost its disk."""
     accepted_times_s: dict[tuple[int, str], float] = {}
