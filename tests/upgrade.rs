@@ -278,8 +278,8 @@ fn files_that_release_0_3_0_imported_are_not_booked_again() {
     let expected_balances = json!(client.get_balances(Some(0)).unwrap().content);
     for state_directory in ["client", "other-client"] {
         for name in ["with-ids", "dated", "undated", "skipped", "counts"] {
-            let output =
-                cluster.run_command(&format!("import imports/{name}.csv --repeated --state-dir {state_directory}"));
+            let output = cluster
+                .run_command(&format!("import imports/{name}.csv --source {name} --state-dir {state_directory}"));
             assert!(output.contains("0 applied"), "{name}, {state_directory}: {output}");
         }
     }

@@ -68,9 +68,8 @@ fn an_edited_file_is_refused_until_its_entry_is_reversed() {
         serde_json::from_str(&expect_success(cluster.run_command_line(0, "import receipts.csv --json"))).unwrap();
     let sequence = &result["entries"][1]["sequence"];
     cluster.write_file("receipts.csv", "kind,item,quantity\nreceive,diesel,40\nreceive,diesel,65\n");
-    expect_failure(cluster.run_command_line(0, "import receipts.csv"), "--source-kind correction");
-    let import_file =
-        || cluster.run_command_line(0, "import receipts.csv --source-kind correction --matching-rows skip");
+    expect_failure(cluster.run_command_line(0, "import receipts.csv"), ": --source receipts");
+    let import_file = || cluster.run_command_line(0, "import receipts.csv --source receipts --matching-rows skip");
     expect_failure(import_file(), &format!("line 3 (receive, 65 l of diesel) differs from entry {sequence} "));
     assert!(cluster.commit_entry(0, "undo", &json!({"kind": "reverse", "target_sequence": sequence})).is_applied());
     assert!(expect_success(import_file()).starts_with("1 applied, 1 imported earlier"));
@@ -187,7 +186,7 @@ fn paper_records_are_booked_in_the_order_of_their_dates() {
     };
     let (count, late_issue) = (("count,rice,100500,", 5), ("late_issue,rice,8,17", 4));
     expect_success(import_rows("week.csv", &[late_issue, count], ""));
-    expect_success(import_rows("week.csv", &[count, late_issue], "--repeated"));
+    expect_success(import_rows("week.csv", &[count, late_issue], "--source week"));
     expect_success(import_rows("later.csv", &[("late_issue,rice,7,18", 3)], "--source later"));
     expect_success(import_rows("earlier.csv", &[("late_issue,rice,6,19", 6)], "--source earlier"));
     assert_eq!(cluster.get_stock(0, 0, "rice", 0), 100_500 - 8 - 7);

@@ -23,7 +23,7 @@ fn a_file_and_its_copy_are_booked_once_at_the_same_time() {
             cluster.write_file(name, &format!("kind,item,quantity\n{}", format_receipts("diesel", 60)));
             let cluster = &cluster;
             scope.spawn(move || {
-                expect_success(cluster.run_command_line(0, &format!("import {name} --source-kind log")))
+                expect_success(cluster.run_command_line(0, &format!("import {name} --source-by columns")))
             });
         }
     });
@@ -38,9 +38,9 @@ fn rows_that_are_appended_to_a_file_without_ids_are_booked_once() {
         cluster.run_command_line(0, &format!("import receipts.csv{options}"))
     };
     assert!(expect_success(import_rows(2, "")).starts_with("2 applied, 0"));
-    expect_failure(import_rows(3, ""), ": --source-kind log\n");
+    expect_failure(import_rows(3, ""), ": --source-by columns\n");
     for (row_count, options, expected) in [
-        (3, " --source-kind log", "1 applied, 2"),
+        (3, " --source-by columns", "1 applied, 2"),
         (3, "", "0 applied, 3"),
         (5, " --state-dir other-host", "2 applied, 3"),
     ] {
@@ -155,17 +155,22 @@ fn a_row_that_the_node_or_the_client_would_refuse_stops_the_whole_file() {
 }
 
 #[test]
-fn only_a_file_that_was_saved_again_may_be_an_equal_sheet() {
+fn an_untouched_file_without_ids_is_a_repetition_or_a_second_sheet_as_its_user_says() {
     let cluster = TestCluster::start(4);
-    let content = "kind,item,quantity\nreceive,rice,50\n";
-    cluster.write_file("delivery.csv", content);
-    for expected in ["1 applied", "0 applied"] {
-        let output = expect_success(cluster.run_command_line(0, "import delivery.csv"));
+    let import_file = |options: &str| cluster.run_command_line(0, &format!("import delivery.csv{options}"));
+    cluster.write_file("delivery.csv", "kind,item,quantity\nreceive,rice,50\n");
+    expect_success(import_file(""));
+    expect_failure(import_file(""), "It is a new sheet: --source delivery+2\n");
+    for (options, expected) in [
+        (" --source delivery+2 --matching-rows book", "1 applied"),
+        (" --source delivery+2", "0 applied"),
+        (" --source-by name", "0 applied"),
+        (" --state-dir other-host", "0 applied"),
+    ] {
+        let output = expect_success(import_file(options));
         assert!(output.starts_with(expected), "{output}");
     }
-    cluster.write_file("delivery.csv", content);
-    expect_failure(cluster.run_command_line(0, "import delivery.csv"), "--repeated");
-    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 100_050);
+    assert_eq!(cluster.get_stock(0, 0, "rice", 0), 100_100);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -33,6 +32,9 @@ pub struct FormatArguments {
     /// No text outside the table gives the rows a date, a unit, a lot or a depot; a node remembers that for this text
     #[arg(long)]
     ignore_text: bool,
+    /// The rows under a totals row are entries, and no totals by item or by supplier
+    #[arg(long = "sections")]
+    has_sections: bool,
     /// How to read a number such as 1,250
     #[arg(long)]
     decimal_mark: Option<DecimalMark>,
@@ -91,6 +93,7 @@ impl FormatArguments {
         let columns = self.columns.iter().map(|(name, column)| (name.clone(), Some(*column)));
         let options = ImportOptions {
             encoding: self.encoding,
+            has_sections: self.has_sections,
             decimal_mark: self.decimal_mark,
             grouped_cards: self.grouped_cards,
             date_order: self.date_order,
@@ -98,13 +101,10 @@ impl FormatArguments {
             ..other_options
         };
         let mut bytes = Vec::new();
-        let read_result = File::open(path).and_then(|input| {
-            (&input).take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-            input.metadata()
-        });
-        let metadata = read_result.with_context(|| format!("cannot read {}", path.display()))?;
-        let changed_unix_ms = (metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000) as u64;
-        Ok(Spreadsheet { path, bytes, options, changed_unix_ms })
+        File::open(path)
+            .and_then(|input| input.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes))
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Spreadsheet { path, bytes, options })
     }
 }
 
@@ -112,8 +112,6 @@ pub(super) struct Spreadsheet<'a> {
     path: &'a Path,
     bytes: Vec<u8>,
     pub options: ImportOptions,
-    /// When this host last wrote, copied or renamed the file. Unlike the modification time, no copy preserves it.
-    pub changed_unix_ms: u64,
 }
 
 impl Spreadsheet<'_> {

@@ -8,22 +8,22 @@ mod submitter;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use slotledger_ceremony::files::read_json;
 use slotledger_client::{Client, ClientError};
 use slotledger_ledger::{Date, EntryKind, Genesis, Operation, Question, Registration};
 use slotledger_records::import::{
-    Answers, Content, ImportNote, ImportOptions, Messages, ParsedFile, PlanInput, Submission, check_unread_parts,
-    parse_kind, plan_import, prepare_series,
+    Answers, Content, ImportOptions, Messages, ParsedFile, PlanInput, check_unread_parts, parse_kind, plan_import,
+    prepare_series,
 };
 
 pub use self::format::FormatArguments;
 use self::{
     format::{Spreadsheet, check_messages},
     node_state::NodeReader,
-    notes::{NoteDirectory, read_node_notes, write_node_notes},
+    notes::{read_node_notes, write_node_notes},
     report::{print_plan, print_results},
     submitter::{OutdatedPlan, Submitter, count_predictable_steps},
 };
@@ -101,7 +101,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = connect_to_node(&arguments)?;
     let node = NodeReader { client: &client, timeout: &arguments.timeout };
     let submitter = Submitter::new(&node);
-    let mut importer = Importer { arguments: &arguments, node: &node, submitter, printed_notices: HashSet::new() };
+    let mut importer =
+        Importer { arguments: &arguments, node: &node, submitter, source: None, printed_notices: HashSet::new() };
     let (mut deadline, mut is_first_replan) = (arguments.timeout.compute_deadline(), true);
     loop {
         let submitted_count = importer.submitter.count_submitted_rows();
@@ -118,7 +119,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         };
         if importer.submitter.count_submitted_rows() > submitted_count {
             // The next plan finds the rows of this one booked.
-            (deadline, answers.repeated) = (arguments.timeout.compute_deadline(), true);
+            (deadline, answers.source) = (arguments.timeout.compute_deadline(), importer.source.take());
         }
         if Instant::now() >= deadline {
             return Err(error);
@@ -177,6 +178,8 @@ struct Importer<'a> {
     arguments: &'a Arguments,
     node: &'a NodeReader<'a>,
     submitter: Submitter<'a>,
+    /// The source under which rows were last submitted.
+    source: Option<String>,
     /// The file is read again after each answer.
     printed_notices: HashSet<String>,
 }
@@ -194,27 +197,14 @@ impl Importer<'_> {
         let ParsedFile { content, identity, unread_parts, messages } = file.parse_rows()?;
         self.report_messages(messages)?;
 
-        let directory = NoteDirectory::open(
-            arguments.connection.get_state_directory()?,
-            &node.retry(Client::get_status)?.chain_id,
-            depot.index,
-        )?;
-        let has_lost_ids = history.iter().flat_map(|history| &history.submissions).any(Submission::has_lost_id);
-        let mut notes = directory.read_notes(has_lost_ids)?;
-        let host_note_count = notes.len();
-        // A file that nobody has saved or copied since this host imported it is no second sheet.
-        let is_imported = notes.iter().any(|note| note.is_of_file(&identity) && note.unix_ms > file.changed_unix_ms);
-        let answers = &Answers { repeated: answers.repeated || is_imported, ..answers.clone() };
-        notes.extend(read_node_notes(node)?);
-        let mut open_question = None;
-        match check_unread_parts(&unread_parts, &notes, answers) {
-            Err(question) if !arguments.is_plan => return Ok(Some(question)),
-            Err(question) => open_question = Some(question),
-            Ok(note) if !arguments.is_plan => write_node_notes(node, note.format_parts())?,
-            Ok(_) => {}
-        }
+        let notes = read_node_notes(node)?;
+        let unread_question = match check_unread_parts(&unread_parts, &notes, answers) {
+            Ok(note) if !arguments.is_plan => write_node_notes(node, note.format_parts()).map(|()| None)?,
+            result => result.err(),
+        };
         let entries = &match content {
             Content::Entries(entries) => entries,
+            Content::Register(_) if unread_question.is_some() && !arguments.is_plan => return Ok(unread_question),
             Content::Register(households) => return propose_register(arguments, node, &households).map(|()| None),
         };
         let mut history = history.context("--proposal applies to a register, and the file holds entries")?;
@@ -228,13 +218,13 @@ impl Importer<'_> {
             source,
             submissions,
             notes: &notes,
-            host_note_count,
+            unread_question: unread_question.as_ref(),
             catalog: &catalog,
             depot: &depot,
             answers,
         };
         let mut plan = plan_import(input);
-        let (mut question, mut requests) = (open_question.or(plan.question.take()), Vec::new());
+        let (mut question, mut requests) = (plan.question.take(), Vec::new());
         let later_steps = plan.steps.split_off(count_predictable_steps(&plan.steps));
         let (other_depot_ids, depot_question) = self.submitter.find_rows_of_other_depots(&plan.steps)?;
         question = depot_question.filter(|_| !answers.separate_events).or(question);
@@ -252,22 +242,13 @@ impl Importer<'_> {
             return Ok(question);
         }
 
-        plan.note.unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         write_node_notes(node, plan.note.format_parts())?;
+        self.source = Some(plan.source.clone());
         node.client.rebind_entries(&other_depot_ids)?;
         self.submitter.submit_steps((&plan.steps, &requests), &history, &depot, current_date)?;
         let results = self.submitter.collect_results(&plan, &history)?;
         if !later_steps.is_empty() {
             bail!(OutdatedPlan("the node cannot predict so many rows at once, so they are booked in parts"));
-        }
-        let sequences = results.iter().map(|result| result.reply.as_ref().filter(|reply| reply.is_applied())?.sequence);
-        let note = plan.create_host_note(
-            submissions,
-            &Vec::from_iter(sequences.take(plan.steps.len())),
-            &notes[..host_note_count],
-        );
-        if let Some(Err(error)) = note.map(|note: ImportNote| directory.write_note(&note)) {
-            print_diagnostic(format!("warning: {error:#}; if the node loses its disk, a later import will ask more"));
         }
         print_results(results, arguments.json).map(|()| None)
     }

@@ -13,15 +13,12 @@ use super::read::date::TimeOfDay;
 #[command(next_help_heading = "Answers to questions")]
 #[serde(deny_unknown_fields)]
 pub struct Answers {
-    /// The source of which the file is a version or a sheet [default: the file's name]
+    /// The source of this file: an earlier one, of which it is a version, or an unused name for a new sheet
     #[arg(long, value_name = "NAME")]
     pub source: Option<String>,
-    /// How a file without ids relates to the last one of its source
-    #[arg(long)]
-    pub source_kind: Option<SourceKind>,
-    /// The file was imported before, and is no second sheet with equal rows
-    #[arg(long)]
-    pub repeated: bool,
+    /// What tells the sources of all files with these columns apart; the node remembers it
+    #[arg(long, value_name = "RULE")]
+    pub source_by: Option<SourceRule>,
     /// What the rows are that may be booked already, at the counter or from another file
     #[arg(long)]
     pub matching_rows: Option<MatchingRows>,
@@ -95,16 +92,20 @@ impl Answers {
     }
 }
 
-/// How a file without ids relates to the last one of its source.
+/// What the versions of one sheet have in common, among the files with the same columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "snake_case")]
-pub enum SourceKind {
-    /// Each version has the rows of the one before, and adds new ones; this answer is remembered
-    Log,
-    /// This version is a new sheet, with new events only
-    Sheet,
-    /// This version corrects the one before
-    Correction,
+pub enum SourceRule {
+    /// Files that share no id are different sheets
+    Id,
+    /// Files that share a date are versions of one sheet
+    Date,
+    /// Files with the same name are versions of one sheet
+    Name,
+    /// All files with these columns are versions of one log
+    Columns,
+    /// Ask for each file
+    Question,
 }
 
 /// What the rows are that resemble entries from elsewhere.
@@ -135,6 +136,8 @@ pub enum ChangedRows {
 pub enum UnmatchedEntries {
     /// None is a removed or corrected row of the file
     Keep,
+    /// No file will correct any of them: do not ask again
+    Final,
     /// Import nothing, so that some can be reversed first
     Stop,
 }
@@ -187,4 +190,16 @@ impl From<CountedAt> for String {
 /// Returns the question whose answers, each a label and a value, set the option `code`.
 pub(crate) fn create_question(code: &str, text: String, answers: &[(&str, &str)]) -> Question {
     Question::new(code, text, answers.iter().map(|&(label, value)| Answer::new(label, json!({code: value}))))
+}
+
+/// Returns one question with each combination of the answers to `first` and `second`. An answer without fields stays alone.
+pub(crate) fn join_questions(first: Question, second: Question) -> Question {
+    let (refusals, answers): (Vec<_>, Vec<_>) = first.answers.into_iter().partition(|it| it.fields.is_empty());
+    let answers = answers.iter().flat_map(|left| {
+        second.answers.iter().map(|right| Answer {
+            label: format!("{}. {}", left.label, right.label),
+            fields: left.fields.clone().into_iter().chain(right.fields.clone()).collect(),
+        })
+    });
+    Question::new(&first.code, format!("{}\n{}", first.text, second.text), answers.chain(refusals))
 }

@@ -12,7 +12,7 @@ mod read;
 mod submit;
 
 pub use self::{
-    answers::{Answers, ChangedRows, CountedAt, MatchingRows, RejectedRows, SourceKind, UnmatchedEntries},
+    answers::{Answers, ChangedRows, CountedAt, MatchingRows, RejectedRows, SourceRule, UnmatchedEntries},
     map::{
         columns::Column,
         file::{Content, ParsedFile, parse_file},
@@ -22,7 +22,7 @@ pub use self::{
     },
     messages::{ImportError, LineMessage, MAX_FILE_BYTES, Messages, format_list},
     plan::{
-        note::{ImportNote, Link},
+        note::ImportNote,
         planner::{Differences, KeptRow, Plan, PlanInput, plan_import},
         source::RowSource,
         steps::Step,

@@ -80,7 +80,7 @@ fn times_of_day_order_a_count_and_the_entries_of_its_date() {
     scan_diesel(&mut node, 4, 9 * 60);
     for file in [
         "date,item,counted\n2027-02-10 12:00,diesel,20000\n",
-        "date,Time,item,counted\n2027-02-10,12pm,diesel,20000\n",
+        "date,Time,item,counted\n2027-02-10,12:00 pm,diesel,20000\n",
         "Date: 2027-02-10 12:00\nitem,counted\ndiesel,20000\n",
     ] {
         assert_eq!(get_change_after(&node, file, BOOKED), 700, "{file}");
@@ -170,7 +170,7 @@ fn a_correction_of_a_counted_row_leaves_the_stock_as_counted() {
 fn of_two_equal_rows_around_a_count_the_user_reverses_the_wrong_one() {
     let (mut node, row) = (Node::with_file("kind,item,qty\nreceive,diesel,50\n"), "receive,diesel,50\n");
     count_diesel(&mut node, 0, false);
-    node.import_file(&format!("kind,item,qty\n{row}{row}"), "--source-kind log").unwrap();
+    node.import_file(&format!("kind,item,qty\n{row}{row}"), "--source-by columns").unwrap();
     node.assert_refused(&format!("kind,item,qty\n{row}"), "--changed-rows reverse", "on the other side of a count");
 }
 
@@ -224,6 +224,7 @@ fn an_older_count_keeps_a_later_return_or_confirmation() {
         node.send_load(json!({"kind": "transfer", "item": "diesel", "quantity": 40, "counterparty": 0}));
         node.type_entry(json!({"kind": "transfer", "item": "diesel", "quantity": 40, "counterparty": 1, "occurred_on": "2027-02-05"}));
         node.import_file(&format!("date,kind,item,qty,waybill\n2027-02-10,{row}\n"), "").unwrap();
+        node.name = "count".to_owned();
         assert_eq!(get_change_after(&node, "date,item,counted\n2027-02-09,diesel,19950\n", BOOKED), -10, "{row}");
     }
 }
@@ -276,7 +277,8 @@ fn a_count_with_a_book_quantity_follows_the_rows_of_earlier_dates() {
 #[test]
 fn an_older_count_keeps_the_first_receipt_of_an_item() {
     let mut node =
-        Node::with_file("id,date,kind,item,qty,lot,expiry\na,2027-02-10,receive,amoxicillin,500,A,2028-01-31\n");
+        Node::with_file("id,date,kind,item,qty,lot,expiry\na,2027-02-10,receive,amoxicillin,500,A,2028-01-31\n")
+            .rename_file("count");
     let file = "date,item,lot,expiry,counted\n2027-02-08,amoxicillin,A,2028-01-31,100\n";
     node.import_file(file, BOOKED).unwrap();
     assert_eq!(node.get_change("amoxicillin"), 600);

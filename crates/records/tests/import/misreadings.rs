@@ -8,6 +8,12 @@ use crate::{
     parse_entries,
 };
 
+/// Returns the number of entries of `file`, whose totals rows only end sections.
+#[track_caller]
+fn count_section_entries(file: impl AsRef<[u8]>) -> usize {
+    parse_entries(file, &ImportOptions { has_sections: true, ..create_catalog_options() }).len()
+}
+
 #[test]
 fn loads_of_two_ambiguous_dates_are_not_one_waybill() {
     let file =
@@ -155,10 +161,10 @@ fn totals_by_item_are_no_entries() {
     );
     // The next section may start with an equal delivery.
     for last_rows in ["Total,,,350\n", ",,Total,350\n", "Carried forward,,,\nEngen"] {
-        assert_entries(
-            format!("{rows}{last_rows},receive,diesel,50\n"),
-            &[&expected[..], &["receive diesel 50"]].concat(),
-        );
+        let file = format!("{rows}{last_rows},receive,diesel,50\n");
+        assert!(list_errors(&file, &create_catalog_options())[0].contains("--sections"));
+        assert_eq!(count_section_entries(&file), 4);
+        assert_entries(format!("{rows}{last_rows},receive,oil,50\n"), &[&expected[..], &["receive oil 50"]].concat());
     }
 }
 
@@ -191,11 +197,7 @@ fn totals_by_item_are_refused_in_any_order_and_unit() {
         ("diesel,200 / diesel,200 / rice,50 / Subtotal / rice,70 / diesel,400", 5),
         ("rice,100 / rice,50 / Total,150 / rice,150,,,write_off", 3),
     ] {
-        assert_eq!(
-            crate::parse_entries(format_rows(rows), &crate::create_catalog_options()).len(),
-            entry_count,
-            "{rows}"
-        );
+        assert_eq!(count_section_entries(format_rows(rows)), entry_count, "{rows}");
     }
 }
 
@@ -208,12 +210,12 @@ fn equal_sections_of_other_parties_are_no_totals() {
     for (file, entry_count) in [
         (format_sections("kind,household", ["issue,17", "issue,18"]), 4),
         (format_sections("kind,to", ["transfer,1", "transfer,2"]), 4),
-        (format_sections("kind,bin", ["count,A", "count,B"]), 2),
-        (format_sections("kind,to,waybill", ["transfer,1,W-1", "transfer,1,W-2"]), 2),
         ("household,rice,diesel\n17,50,5\nTotal,,\n18,50,5\n".to_owned(), 4),
     ] {
         assert_eq!(parse_entries(&file, &crate::create_catalog_options()).len(), entry_count, "{file}");
     }
+    assert_eq!(count_section_entries(format_sections("kind,bin", ["count,A", "count,B"])), 2);
+    assert_eq!(count_section_entries(format_sections("kind,to,waybill", ["transfer,1,W-1", "transfer,1,W-2"])), 2);
     for (name, item, [first, second, total]) in
         [("lot", "amoxicillin", ["AMX1", "AMX2", ""]), ("waybill", "diesel", ["W-1", "W-2", "W-1/2"])]
     {
@@ -240,12 +242,12 @@ fn totals_by_supplier_or_day_are_refused() {
     }
     for file in [
         format!("{suppliers}Subtotal,,,165\nA,receive,rice,160\nA,receive,rice,6\nA,receive,rice,75\n"),
-        format!("{days}2027-02-09,receive,rice,150\n"),
         format!("{days}2027-02-08,receive,rice,100\n").replace("Totals,,,", "Total,,,150"),
         "kind,item,qty\nreceive,rice,50\nreceive,rice,50\nTotal,,100\nreceive,rice,50\nreceive,rice,50\n".to_owned(),
     ] {
-        assert!(parse_entries(file, &crate::create_catalog_options()).len() >= 3);
+        assert!(count_section_entries(file) >= 3);
     }
+    assert_eq!(parse_entries(format!("{days}2027-02-09,receive,rice,150\n"), &create_catalog_options()).len(), 3);
 }
 
 #[test]
@@ -388,12 +390,12 @@ fn fewer_rows_that_add_up_to_a_subtotal_are_refused_whatever_their_suppliers() {
         ([""; 3], [""; 2]),
     ] {
         let file = build(first, second);
-        assert_refused(&file, 6, "or else the label on line 5");
+        assert_refused(&file, 6, "--sections if the label on line 5");
         assert_eq!(parse_entries(file.replace("Subtotal,,,165\n", ""), &create_catalog_options()).len(), 6);
     }
     let [first, second] = [200, 400].map(|quantity| format!("2027-02-10,receive,diesel,{quantity}\n"));
     let drums = format!("date,kind,item,qty\n{first}{first}Subtotal,,,400\n{second}{first}");
-    assert_refused(drums, 5, "or else the label on line 4");
+    assert_refused(drums, 5, "--sections if the label on line 4");
 }
 
 #[test]
@@ -413,10 +415,10 @@ fn a_total_without_a_figure_may_end_a_delivery_note() {
         ("rice,50,DN-1 / rice,50 / Total / rice,100,DN-2 / Total / rice,200,DN-3", 4),
         ("rice,50,DN-1 / rice,50,DN-1 / Total,100 / rice,100,DN-2", 3),
     ] {
-        assert_eq!(parse_entries(build(rows), &create_catalog_options()).len(), entry_count, "{rows}");
+        assert_eq!(count_section_entries(build(rows)), entry_count, "{rows}");
     }
     let loads = "kind,to,item,qty,waybill\ntransfer,1,rice,50,W-1\nTotal,,,,\ntransfer,1,rice,50,W-2\n";
-    assert_eq!(parse_entries(loads, &create_catalog_options()).len(), 2);
+    assert_eq!(count_section_entries(loads), 2);
     for (rows, line) in [
         ("rice,100 / diesel,30 / Total / rice,100 / diesel,30", 5),
         ("rice,100 / rice,50 / Total / rice,140", 5),

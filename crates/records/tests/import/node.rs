@@ -1,4 +1,4 @@
-//! Depot 0 of a real ledger, with what its node and an importing host remember.
+//! Depot 0 of a real ledger, with what its node remembers.
 
 use std::{convert::Infallible, sync::LazyLock};
 
@@ -109,7 +109,8 @@ pub struct Node {
     /// In the order of their sequence numbers.
     pub submissions: Vec<Submission>,
     pub node_notes: Vec<String>,
-    pub host_notes: Vec<ImportNote>,
+    /// Whether the user answers the question `source`: with the rule `id` for a file with ids, and else `name`.
+    states_source_rule: bool,
     /// The time of day of the next entry.
     pub minutes: u16,
     pub gap_end_date: Option<Date>,
@@ -128,7 +129,7 @@ impl Node {
             name: "receipts".to_owned(),
             submissions: Vec::new(),
             node_notes: Vec::new(),
-            host_notes: Vec::new(),
+            states_source_rule: true,
             minutes: 12 * 60,
             gap_end_date: None,
             bag_size: None,
@@ -147,6 +148,11 @@ impl Node {
     pub fn rename_file(mut self, name: &str) -> Self {
         self.name = name.to_owned();
         self
+    }
+
+    /// Makes the question `source` stop an import.
+    pub fn without_source_rule(self) -> Self {
+        Self { states_source_rule: false, ..self }
     }
 
     pub fn get_date(&self) -> Date {
@@ -252,6 +258,17 @@ impl Node {
     /// Imports `file` with the command-line `options`.
     #[track_caller]
     pub fn import_file(&mut self, file: &str, options: &str) -> Result<Plan, Stop> {
+        match self.run_import(file, options) {
+            Err(Stop::Question(question)) if question.code == "source" && self.states_source_rule => {
+                let rule = if question.answers[0].fields["source_by"] == "id" { "id" } else { "name" };
+                self.run_import(file, &format!("{options} --source-by {rule}"))
+            }
+            result => result,
+        }
+    }
+
+    #[track_caller]
+    fn run_import(&mut self, file: &str, options: &str) -> Result<Plan, Stop> {
         let arguments = Arguments::parse_from(["import"].into_iter().chain(options.split_whitespace()));
         let Arguments { ignore_other_columns, ignore_text, .. } = arguments;
         let answers = &Answers { ignore_other_columns, ignore_text, ..arguments.answers };
@@ -271,9 +288,9 @@ impl Node {
         let parsed = parse_file(file.as_bytes(), &options).unwrap();
         check(None, &parsed.messages)?;
         let Content::Entries(entries) = &parsed.content else { panic!("expected entries, not a register") };
-        let mut notes = self.host_notes.clone();
-        notes.extend(self.node_notes.iter().map(|text| serde_json::from_str::<ImportNote>(text).unwrap()));
-        self.store_note(&check_unread_parts(&parsed.unread_parts, &notes, answers).map_err(Stop::Question)?);
+        let notes = Vec::from_iter(self.node_notes.iter().map(|text| serde_json::from_str(text).unwrap()));
+        let unread_question =
+            check_unread_parts(&parsed.unread_parts, &notes, answers).map(|it| self.store_note(&it)).err();
 
         let (submissions, catalog, depot) =
             (&self.submissions.clone(), options.catalog.as_ref().unwrap(), options.depot.as_ref().unwrap());
@@ -283,7 +300,7 @@ impl Node {
             source: &options.source,
             submissions,
             notes: &notes,
-            host_note_count: self.host_notes.len(),
+            unread_question: unread_question.as_ref(),
             catalog,
             depot,
             answers,
@@ -297,27 +314,13 @@ impl Node {
         check(series.question, &series.messages)?;
 
         self.store_note(&plan.note);
-        let (mut sequences, step_limit) = (Vec::new(), self.step_limit.take());
+        let step_limit = self.step_limit.take();
         for (step, stated) in plan.steps.iter().zip(&series.requests).take(step_limit.unwrap_or(usize::MAX)) {
             let Ok(request) = stated
                 .complete(|id| Ok::<_, Infallible>(self.submissions.iter().find(|it| it.id == id).unwrap().sequence));
-            let outcome = self.submit_entry(&step.id, Some(&step.source.format_json()), &request);
-            sequences.push(self.submissions.last().unwrap().sequence.filter(|_| outcome == Prediction::Applied));
+            self.submit_entry(&step.id, Some(&step.source.format_json()), &request);
         }
-        let host_note = step_limit.is_none().then(|| plan.create_host_note(submissions, &sequences, &self.host_notes));
-        self.host_notes.extend(host_note.flatten());
         Ok(plan)
-    }
-
-    /// Imports `file` again, and answers the question `equal_sheet` accordingly.
-    #[track_caller]
-    pub fn repeat_import(&mut self, file: &str, options: &str) -> Result<Plan, Stop> {
-        match self.import_file(file, options) {
-            Err(Stop::Question(question)) if question.code == "equal_sheet" => {
-                self.import_file(file, &format!("{options} --repeated"))
-            }
-            result => result,
-        }
     }
 
     fn store_note(&mut self, note: &ImportNote) {
@@ -331,15 +334,10 @@ impl Node {
     #[track_caller]
     pub fn assert_booked(&mut self, file: &str, options: &str, expected: &[&str]) {
         let list_entries = |plan: Plan| Vec::from_iter(plan.steps.iter().map(|step| format_request(&step.request)));
-        let import_file = if expected.is_empty() { Self::repeat_import } else { Self::import_file };
-        assert_eq!(list_entries(import_file(self, file, options).expect(file)), expected, "{file}");
-        assert_eq!(list_entries(self.repeat_import(file, options).expect(file)), [""; 0], "a repetition of {file}");
+        assert_eq!(list_entries(self.import_file(file, options).expect(file)), expected, "{file}");
+        assert_eq!(list_entries(self.import_file(file, options).expect(file)), [""; 0], "a repetition of {file}");
         if !["--source ", "--date", "--id-prefix"].iter().any(|option| options.contains(option)) {
-            assert_eq!(
-                list_entries(self.repeat_import(file, "").expect(file)),
-                [""; 0],
-                "a plain repetition of {file}"
-            );
+            assert_eq!(list_entries(self.import_file(file, "").expect(file)), [""; 0], "a plain repetition of {file}");
         }
     }
 

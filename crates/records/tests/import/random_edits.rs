@@ -1,6 +1,8 @@
-//! Random histories of a depot whose clerks keep files beside the console. The files are edited, renamed and imported from
-//! two hosts, and the node loses its disk. The user knows what happened and answers each question truthfully. In the end the
-//! ledger must have each event once, and the physical stock. `FIRST_SEED` and `SEED_COUNT` select other seeds.
+//! Random histories of a depot whose clerks keep files beside the console. The files are edited, renamed, renumbered, given
+//! other columns and reused for the next sheet, and the node loses its disk. The user knows what happened and answers each
+//! question truthfully. The user names a source unasked only for a file that breaks the rule which that user has stated for its
+//! columns. In the end the ledger must have each event once, and the physical stock. `FIRST_SEED` and `SEED_COUNT` select other
+//! seeds.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use slotledger_ledger::Date;
-use slotledger_records::import::{ImportNote, Plan, SubmissionState};
+use slotledger_records::import::{Plan, SubmissionState};
 
 use crate::node::{Node, Stop};
 
@@ -32,8 +34,10 @@ struct Movement {
 
 #[derive(Clone, Debug)]
 struct Row {
-    /// Its position in the order of all physical events, which is also its id.
+    /// Its position in the order of all physical events.
     number: u64,
+    /// Its id, or its number in a file without ids.
+    key: u64,
     written: Movement,
     /// What happened, unless the row is a mistake as a whole.
     truth: Option<Movement>,
@@ -43,6 +47,22 @@ struct Row {
     /// The entries that were booked for it before its correction.
     old_sequences: Vec<u64>,
     is_imported: bool,
+}
+
+impl Row {
+    fn new(number: u64, key: u64, movement: Movement) -> Self {
+        let (truth, sequences, old_sequences) = (Some(movement.clone()), Vec::new(), Vec::new());
+        Self {
+            number,
+            key,
+            written: movement,
+            truth,
+            is_cancelled: false,
+            sequences,
+            old_sequences,
+            is_imported: false,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +75,10 @@ enum Dates {
 #[derive(Clone, Debug)]
 struct Document {
     name: String,
+    /// Identifies the sheet, with all its versions.
+    sheet: u64,
+    /// The name of the column of cards, by which two layouts may differ.
+    card_name: &'static str,
     /// The source under which this sheet was last imported.
     source: Option<String>,
     has_ids: bool,
@@ -64,10 +88,21 @@ struct Document {
     rows: Vec<Row>,
     /// The entries of rows that were corrected or removed since.
     wrong_sequences: BTreeSet<u64>,
-    last_date: Option<Date>,
+}
+
+/// What the user remembers of an import.
+struct Version {
+    sheet: u64,
+    layout: String,
+    source: String,
+    rows: Vec<Row>,
 }
 
 impl Document {
+    fn get_layout(&self) -> String {
+        format!("{:?}", (self.has_ids, self.dates == Dates::Column, self.is_tally, self.card_name))
+    }
+
     /// Returns the file, and the line of its first row.
     fn format_file(&self, today: Date) -> (String, u64) {
         let title_date = self.rows.first().map_or(today, |row| row.written.date);
@@ -75,8 +110,8 @@ impl Document {
         let goods_names = if self.is_tally { "rice,diesel,paracetamol" } else { "kind,item,quantity" };
         let (key_name, date_name) =
             (if self.has_ids { "id" } else { "No" }, if self.dates == Dates::Column { ",date" } else { "" });
-        let mut file = format!("{title}{key_name},status,card,{goods_names}{date_name}\n");
-        for Row { number, written: Movement { kind, quantities, card, date }, is_cancelled, .. } in &self.rows {
+        let mut file = format!("{title}{key_name},status,{},{goods_names}{date_name}\n", self.card_name);
+        for Row { key, written: Movement { kind, quantities, card, date }, is_cancelled, .. } in &self.rows {
             let index = quantities.iter().position(|&quantity| quantity > 0).unwrap();
             let goods = match self.is_tally {
                 true => quantities.map(|quantity| quantity.to_string()).join(","),
@@ -85,7 +120,7 @@ impl Document {
             let (status, card) =
                 (if *is_cancelled { "cancelled" } else { "" }, card.map(|it| it.to_string()).unwrap_or_default());
             let date = if self.dates == Dates::Column { format!(",{date}") } else { String::new() };
-            file += &format!("{number},{status},{card},{goods}{date}\n");
+            file += &format!("{key},{status},{card},{goods}{date}\n");
         }
         (file, 2 + title.lines().count() as u64)
     }
@@ -101,7 +136,9 @@ struct Stocktake {
 struct World {
     random: ChaCha8Rng,
     node: Node,
-    other_host_notes: Vec<ImportNote>,
+    /// By layout, the rule that the user has stated since the node got its disk.
+    rules: BTreeMap<String, &'static str>,
+    versions: Vec<Version>,
     documents: Vec<Document>,
     /// The physical events.
     events: Vec<Movement>,
@@ -128,8 +165,9 @@ impl World {
     fn new(seed: u64) -> Self {
         let mut world = Self {
             random: ChaCha8Rng::seed_from_u64(seed),
-            node: Node::new(),
-            other_host_notes: Vec::new(),
+            node: Node::new().without_source_rule(),
+            rules: BTreeMap::new(),
+            versions: Vec::new(),
             documents: Vec::new(),
             events: Vec::new(),
             next_number: 1,
@@ -138,10 +176,12 @@ impl World {
             stocktake: None,
             log: String::new(),
         };
-        for name in ["north", "south"] {
+        for (sheet, name) in [(0, "north"), (1, "south")] {
             let dates = *[Dates::Column, Dates::Column, Dates::Title, Dates::None].choose(&mut world.random).unwrap();
             world.documents.push(Document {
                 name: name.to_owned(),
+                sheet,
+                card_name: "card",
                 source: None,
                 has_ids: world.random.random_bool(0.35),
                 dates,
@@ -149,7 +189,6 @@ impl World {
                 is_log: dates != Dates::Title && world.random.random_bool(0.5),
                 rows: Vec::new(),
                 wrong_sequences: BTreeSet::new(),
-                last_date: None,
             });
         }
         world
@@ -203,15 +242,7 @@ impl World {
             return self.start_next_sheet(index);
         }
         let (movement, number) = (self.draw_movement(self.documents[index].is_tally), self.take_number());
-        let mut row = Row {
-            number,
-            written: movement.clone(),
-            truth: Some(movement.clone()),
-            is_cancelled: false,
-            sequences: Vec::new(),
-            old_sequences: Vec::new(),
-            is_imported: false,
-        };
+        let mut row = Row::new(number, number, movement.clone());
         match self.random.random_range(0..16) {
             0..3 => row.sequences.push(self.type_movement(&movement, number)),
             3 | 4 => {
@@ -224,7 +255,6 @@ impl World {
             _ => {}
         }
         self.events.extend(row.truth.clone());
-        self.documents[index].last_date = Some(today);
         self.documents[index].rows.push(row);
     }
 
@@ -272,13 +302,60 @@ impl World {
             document.rows.drain(..start);
             return self.import_document(index);
         }
-        // Files of one name and one date are versions of each other.
-        if document.dates != Dates::None && document.last_date >= Some(today.subtract_days(1))
-            || self.random.random_bool(0.4)
-        {
+        if self.random.random_bool(0.4) {
             document.name = format!("sheet{number}");
         }
-        (document.rows, document.source) = (Vec::new(), None);
+        let (rows, has_ids) = (std::mem::take(&mut document.rows), document.has_ids);
+        (document.sheet, document.source) = (number, None);
+        if self.random.random_bool(0.7) {
+            return;
+        }
+        // The same goods move again, and the last sheet serves as the template. Without ids, it may not change at all.
+        for row in rows.into_iter().filter(|row| !row.is_cancelled) {
+            let (number, movement) = (self.take_number(), Movement { date: today, ..row.written });
+            self.events.push(movement.clone());
+            self.documents[index].rows.push(Row::new(number, if has_ids { number } else { row.key }, movement));
+        }
+    }
+
+    /// Gives each row a new id or number. The file may get another name and other columns too.
+    fn retype_document(&mut self, index: usize) {
+        self.import_document(index);
+        let keys = Vec::from_iter((0..self.documents[index].rows.len()).map(|_| self.take_number()));
+        let (name, document) = (format!("retyped{}", self.take_number()), &mut self.documents[index]);
+        document.rows.iter_mut().zip(keys).filter(|_| document.has_ids).for_each(|(row, key)| row.key = key);
+        document.card_name = ["card", "household", "hh"].choose(&mut self.random).unwrap();
+        if self.random.random_bool(0.5) {
+            document.name = name;
+        }
+        self.correct_rows(index, 1.0);
+    }
+
+    /// Returns whether `rule` relates `document` to the earlier versions of its sheet, and to no other sheet.
+    fn is_rule_true(&self, rule: &str, document: &Document) -> bool {
+        let is_dated = document.dates != Dates::None;
+        let is_related = |version: &Version, is_certain: bool| {
+            // An edit may have left no entry with the date or the id of a row.
+            let mut rows = version.rows.iter().filter(|row| !is_certain || !row.is_cancelled);
+            match rule {
+                "name" => version.source == document.name,
+                "id" => rows.any(|row| document.rows.iter().any(|other| other.key == row.key)),
+                _ if version.layout != document.get_layout() => false,
+                "date" => rows.any(|row| document.rows.iter().any(|other| other.written.date == row.written.date)),
+                _ => true,
+            }
+        };
+        let (own_versions, other_versions): (Vec<_>, Vec<_>) =
+            self.versions.iter().partition(|it| it.sheet == document.sheet);
+        let is_applicable = match rule {
+            "id" => document.has_ids && !document.rows.is_empty(),
+            "date" => is_dated && document.rows.iter().any(|row| !row.is_cancelled),
+            "columns" => document.is_log,
+            _ => true,
+        };
+        is_applicable
+            && own_versions.last().is_none_or(|version| is_related(version, true))
+            && !other_versions.iter().any(|version| is_related(version, false))
     }
 
     fn reverse_entries(&mut self, sequences: BTreeSet<u64>) {
@@ -296,12 +373,10 @@ impl World {
         }
         let (file, first_line) = document.format_file(self.node.get_date());
         let get_row = |line: u64| &document.rows[(line - first_line) as usize];
-        let (mut options, mut source) = (String::new(), document.name.clone());
-        // The manual demands these options for a correction that has no id in common with the earlier file.
-        let has_no_common_id = document.has_ids && document.rows.iter().all(|row| !row.is_imported || row.is_cancelled);
-        if let Some(earlier_source) = document.source.as_ref().filter(|_| has_no_common_id) {
-            (options, source) = (format!("--source {earlier_source} --source-kind correction"), earlier_source.clone());
-        }
+        let source = document.source.clone().unwrap_or(format!("source{}", document.sheet));
+        let (layout, source_option) = (document.get_layout(), format!(" --source {source}"));
+        let breaks_rule = self.rules.get(&layout).is_some_and(|rule| !self.is_rule_true(rule, &document));
+        let mut options = if breaks_rule { source_option.clone() } else { String::new() };
         self.node.name = document.name.clone();
         self.log += &format!("import {} on {}:\n{file}", document.name, self.node.get_date());
         let mut wrong_sequences = document.wrong_sequences.clone();
@@ -316,20 +391,15 @@ impl World {
             let (lines, sequences) = (list_numbers(&text, "- line "), list_numbers(&text, "entry "));
             let answer = match code.as_str() {
                 "source" => {
-                    source = document.source.clone().unwrap_or(source);
-                    format!(
-                        " --source {source}{}",
-                        if document.source.is_some() { " --source-kind correction" } else { "" }
-                    )
+                    assert!(!self.rules.contains_key(&layout), "the layout has a rule");
+                    let rule = *["id", "date", "name", "columns"].choose(&mut self.random).unwrap();
+                    if self.is_rule_true(rule, &document) {
+                        self.rules.insert(layout.clone(), rule);
+                        format!(" --source-by {rule}")
+                    } else {
+                        source_option.clone()
+                    }
                 }
-                "equal_sheet" if document.source.is_some() => " --repeated".to_owned(),
-                "equal_sheet" => {
-                    source = format!("{source}+{}", self.next_number);
-                    format!(" --source {source} --matching-rows book")
-                }
-                "source_kind" if document.source.is_none() => " --source-kind sheet".to_owned(),
-                "source_kind" if document.is_log && document.dates == Dates::None => " --source-kind log".to_owned(),
-                "source_kind" => " --source-kind correction".to_owned(),
                 "matching_rows" => {
                     let list_entries = |line| {
                         let Row { sequences, old_sequences, .. } = get_row(line);
@@ -367,9 +437,6 @@ impl World {
                     options.truncate(options.find(" --booked-as").unwrap_or(options.len()));
                     String::new()
                 }
-                "changed_rows" if document.source.is_none() && !options.contains("--source-kind") => {
-                    " --source-kind sheet".to_owned()
-                }
                 "changed_rows" => " --changed-rows book".to_owned(),
                 "unmatched_entries" => " --unmatched-entries keep".to_owned(),
                 "counted_goods" => {
@@ -386,15 +453,16 @@ impl World {
         };
         self.log +=
             &format!("  with {options:?}: {:?}\n", Vec::from_iter(plan.steps.iter().map(|step| step.describe())));
-        match self.node.clone().repeat_import(&file, &options).map(|plan| plan.steps) {
+        match self.node.clone().import_file(&file, &options).map(|plan| plan.steps) {
             Ok(steps) if steps.is_empty() => {}
-            // Once its entries are reversed, nothing ties a file without rows to its sheet.
-            Err(Stop::Question(it)) if it.code == "source_kind" && document.rows.iter().all(|row| row.is_cancelled) => {
-            }
+            // The file may be a second sheet that equals the first.
+            Err(Stop::Question(it))
+                if it.code == "source" && !options.contains("--source") && !self.rules.contains_key(&layout) => {}
             repetition => panic!("a repetition with the same options gave {repetition:?}"),
         }
         self.record_import(index, &plan, first_line);
-        self.documents[index].source = Some(source);
+        self.documents[index].source = Some(plan.source.clone());
+        self.versions.push(Version { sheet: document.sheet, layout, source: plan.source, rows: document.rows });
     }
 
     /// Notes the entry numbers that the import has printed, by which the user later recognizes the entries.
@@ -469,6 +537,7 @@ impl World {
                     " --counted-at end".to_owned()
                 }
                 "counted_at" => " --counted-at start".to_owned() + &format_list("--counted-entries", earlier_entries),
+                "source" => " --source-by name".to_owned(),
                 "newer_count" => " --is-newer-count true".to_owned(),
                 "matching_rows" => " --matching-rows book".to_owned(),
                 "unmatched_entries" => " --unmatched-entries keep".to_owned(),
@@ -518,13 +587,11 @@ impl World {
                     .sort_by_key(|row| hasher.hash_one((salt, row.written.kind, row.written.card)));
             }
             34 | 35 => self.documents[index].name = format!("copy{}", self.take_number()),
-            36 | 37 => {
-                self.log += "other host\n";
-                std::mem::swap(&mut self.node.host_notes, &mut self.other_host_notes);
-            }
+            36 | 37 => self.retype_document(index),
             38 if self.random.random_bool(0.5) => {
                 self.log += "lost disk\n";
                 self.node.lose_disk();
+                self.rules.clear();
             }
             _ => self.start_next_sheet(index),
         }

@@ -38,7 +38,7 @@ fn a_file_of_an_earlier_release_books_nothing_again_and_a_removed_row_is_noticed
         let (shorter_file, _) = file.trim_end().rsplit_once('\n').unwrap();
         let stop = node
             .clone()
-            .import_file(shorter_file, "--source-kind log --matching-rows skip")
+            .import_file(shorter_file, "--source-by name --matching-rows skip")
             .map(|plan| plan.steps)
             .expect_err(file);
         assert!(

@@ -45,12 +45,7 @@ fn a_file_that_gains_or_loses_its_ids_books_nothing_again() {
     for (first_options, options) in [("", "--id-prefix jan"), ("--id-prefix jan", "--source other")] {
         let (mut node, file) = (Node::new(), remove_first_column(ROWS_WITH_IDS));
         node.import_file(&file, first_options).unwrap();
-        node.assert_asked(
-            &file,
-            &format!("{options} --source-kind sheet").replace("jan", "jan --source other"),
-            "matching_rows",
-            "entry 1 ",
-        );
+        node.assert_asked(&file, &options.replace("jan", "jan --source other"), "matching_rows", "entry 1 ");
     }
 }
 
@@ -109,7 +104,11 @@ fn an_event_of_another_day_or_with_another_id_is_not_asked_about() {
         node.assert_booked(&format!("card,Rice (kg),date\n17,5,{date}\n"), &format!("--source {name}"), &[&expected]);
     }
     node.set_date("2027-02-11");
-    node.assert_booked("kind,item,qty,date\nreceive,diesel,40,2027-02-11\n", "", &["receive diesel 40"]);
+    node.assert_booked(
+        "kind,item,qty,date\nreceive,diesel,40,2027-02-11\n",
+        "--source-by date",
+        &["receive diesel 40"],
+    );
 }
 
 #[test]
@@ -131,7 +130,7 @@ fn equal_rows_of_several_dates_each_find_their_own_entry() {
 }
 
 #[test]
-fn a_change_of_a_pack_books_nothing_again() {
+fn a_change_of_a_pack_is_asked_about_once_and_books_nothing_again() {
     for file in [
         "kind,item,quantity\nreceive,rice,2 bags\n",
         "id,kind,item,qty,to\nT,transfer,rice,2 bags,1\nT,transfer,diesel,5,1\n",
@@ -139,7 +138,8 @@ fn a_change_of_a_pack_books_nothing_again() {
     ] {
         let mut node = Node::with_file(file);
         node.bag_size = Some(50);
-        node.assert_booked(file, "", &[]);
+        node.assert_asked(file, "", "changed_rows", "differs from entry 0 ");
+        node.assert_booked(file, "--changed-rows skip", &[]);
         node.rename_file("renamed").assert_booked(file, "--source renamed --matching-rows skip", &[]);
     }
 }
@@ -156,12 +156,13 @@ fn a_kobo_submission_is_booked_once_whichever_columns_are_exported() {
     ];
     for (first_index, first_file) in files.iter().enumerate() {
         for (index, file) in files.iter().enumerate() {
-            match Node::with_file(first_file).import_file(file, "") {
-                Ok(plan) => assert!(plan.steps.is_empty(), "{first_file} {file}"),
-                Err(stop) => {
-                    assert!([first_index, index].contains(&3) && format!("{stop:?}").contains("export both columns"))
-                }
+            let mut node = Node::with_file(first_file).without_source_rule();
+            if node.import_file(file, "").is_err() {
+                assert!([first_index, index].contains(&3), "{first_file} {file}");
+                node.assert_asked(file, "", "source", "");
+                node.assert_booked(file, "--source receipts --matching-rows skip", &[]);
             }
+            assert_eq!(node.submissions.len(), 1, "{first_file} {file}");
         }
     }
 }
@@ -219,7 +220,7 @@ fn a_tally_row_is_booked_whole_or_not_at_all_and_only_after_a_question() {
     assert_eq!([node.get_change("rice"), node.get_change("kerosene")], [-5, -2]);
     node.assert_booked(file, "", &[]);
     let expected = ["basket household=17 lines=[{item:rice,quantity:5},{item:kerosene,quantity:1}]"];
-    node.assert_booked(&file.replace("11", "1"), "--source-kind correction", &expected);
+    node.assert_booked(&file.replace("11", "1"), "", &expected);
 }
 
 #[test]
@@ -251,7 +252,6 @@ fn a_row_whose_result_the_node_lost_is_compared_with_the_entries_without_id() {
     let mut attempt = node.submissions[0].clone();
     (attempt.state, attempt.sequence) = (SubmissionState::Unknown, None);
     node.lose_disk();
-    node.host_notes.clear();
     node.submissions.push(attempt);
     node.assert_asked(ROWS_WITH_IDS, "", "matching_rows", "line 2 (receive, 40 l of diesel) may be entry 0 ");
 }
@@ -314,7 +314,7 @@ fn a_confirmation_is_recognized_after_its_waybill_has_left_the_list() {
         node.import_file(file, "").unwrap();
         node.lists_waybills = false;
         node.assert_booked(file, "", &[]);
-        let options = "--source-kind correction --changed-rows reverse";
+        let options = "--changed-rows reverse";
         node.assert_refused(&file.replace(",4,", ",5,"), options, "no open waybill");
     }
 }
@@ -386,8 +386,8 @@ fn a_column_that_is_added_later_makes_no_new_events() {
         let mut node = Node::with_file(receipt).rename_file("loads");
         node.import_file(file, "").unwrap();
         let file = format!("kind,item,qty,counterparty,{name}\ntransfer,amoxicillin,9,3,{value}\n");
-        assert!(matches!(node.import_file(&file, ""), Err(Stop::Question(_))), "{file}");
-        node.import_file(&file, "--source-kind correction --matching-rows skip --changed-rows skip").unwrap();
+        assert!(matches!(node.clone().without_source_rule().import_file(&file, ""), Err(Stop::Question(_))), "{file}");
+        node.import_file(&file, "--source loads --matching-rows skip --changed-rows skip").unwrap();
         assert_eq!(node.get_change("amoxicillin"), 81, "{file}");
     }
 }

@@ -98,7 +98,6 @@ fn the_node_remembers_the_answer_for_the_columns_that_were_shown() {
         let mut node = Node::new();
         node.assert_booked(&build("a", ""), options, &["receive rice 4"]);
         node.name = "other".to_owned();
-        node.host_notes.clear();
         node.assert_booked(&build("b", ""), "", &["receive rice 4"]);
         node.assert_asked(&build("c", "Waiting"), "", "unread_parts", "column \"State\"");
         node.assert_asked(&build("c", "").replace("State", "Pack"), "", "unread_parts", "column \"Remarks\"");

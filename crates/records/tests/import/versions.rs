@@ -35,8 +35,10 @@ fn each_answer_about_a_changed_field_has_its_effect() {
     let file = "kind,item,quantity,card,date\nissue,rice,5,17,2027-02-08\nreceive,diesel,60,,2027-02-08\n";
     for (old_text, new_text) in [(",5,", ",6,"), ("rice", "kerosene"), ("17", "71"), ("17,2027-02-08", "17,2027-02-09")]
     {
-        for name in ["receipts", "receipts (2)", "Copy of receipts_v2 - corrected"] {
-            let (mut node, file) = (Node::with_file(file).rename_file(name), file.replace(old_text, new_text));
+        for (name, rule) in [("Receipts", "name"), ("receipts (2)", "date"), ("Copy of receipts", "columns")] {
+            let mut node = Node::new();
+            node.import_file(file, &format!("--source-by {rule}")).unwrap();
+            let (mut node, file) = (node.rename_file(name), file.replace(old_text, new_text));
             node.assert_asked(&file, "", "changed_rows", "differs from entry 0 ");
             let list_lines = |options| {
                 Vec::from_iter(node.clone().import_file(&file, options).unwrap().steps.iter().map(|step| step.line))
@@ -92,7 +94,6 @@ fn an_unchanged_row_whose_entry_was_reversed_stays_reversed() {
         node.assert_booked(file, "--retry-rejected", &[]);
         node.clone().assert_booked(file, "--new-lines 3", &["receive rice 60"]);
         node.lose_disk();
-        node.host_notes.clear();
         node.assert_asked(file, "", "matching_rows", "may be the reversed entry 1 ");
     }
 }
@@ -105,9 +106,9 @@ fn a_reversed_basket_is_booked_whole_after_one_cell_has_changed() {
     ] {
         for (cells, expected) in [(",7,2", [-7, -2]), (",,2", [0, -2]), (",0,0", [0, 0])] {
             let (mut node, corrected_file) = (Node::with_file(file), file.replace(",8,2", cells));
-            node.assert_asked(&corrected_file, "--source-kind correction", "changed_rows", "entry 0 of 2027-02-10");
+            node.assert_asked(&corrected_file, "", "changed_rows", "entry 0 of 2027-02-10");
             node.reverse_entry(0);
-            node.import_file(&corrected_file, "--source-kind correction").unwrap();
+            node.import_file(&corrected_file, "").unwrap();
             assert_eq!([node.get_change("rice"), node.get_change("kerosene")], expected);
         }
     }
@@ -150,7 +151,6 @@ fn a_cancelled_row_is_found_whatever_else_changed() {
             let mut node = Node::with_file(&build("62", "done"));
             if !has_disk {
                 node.lose_disk();
-                node.host_notes.clear();
             }
             let expected_code = if has_disk { "changed_rows" } else { "unmatched_entries" };
             node.assert_asked(&build(quantity, "cancelled"), "", expected_code, "entry 0 ");
@@ -188,7 +188,6 @@ fn a_row_that_was_taken_for_a_typed_entry_stays_tied_to_it() {
         let mut node = Node::new();
         node.type_entry(json!({"kind": "receive", "item": "diesel", "quantity": 40}));
         node.assert_booked(file, "--matching-rows skip", &["receive rice 60"]);
-        node.host_notes.clear();
         node.assert_asked(&file.replace("40", "45"), "", "changed_rows", "differs from entry 0 ");
         node.assert_asked(&remove_line(file, 2), "", "changed_rows", "entry 0 ");
         node.reverse_entry(0);
@@ -207,28 +206,21 @@ fn a_scanned_basket_is_not_reversed_for_one_of_its_lines() {
 }
 
 #[test]
-fn the_node_and_the_importing_host_each_keep_all_links() {
-    for is_on_node in [true, false] {
-        let mut node = Node::new();
-        let rows = String::from_iter((100..200).map(|quantity| {
-            node.type_entry(json!({"kind": "receive", "item": "diesel", "quantity": quantity}));
-            format!("G{quantity},receive,diesel,{quantity}\n")
-        }));
-        let file = format!("id,kind,item,qty\n{rows}");
-        node.import_file(&file, "--matching-rows skip").unwrap();
-        let part_count = node.node_notes.len();
-        node.assert_booked(&file, "", &[]);
-        assert_eq!((node.host_notes.len(), node.node_notes.len()), (1, part_count));
-        assert!(part_count > 1, "the note must exceed one request");
-        if is_on_node {
-            node.host_notes.clear()
-        } else {
-            node.lose_disk()
-        }
-        for index in [0, 50, 99] {
-            let corrected_file = file.replace(&format!(",{}", 100 + index), ",7");
-            node.assert_asked(&corrected_file, "", "changed_rows", &format!("differs from entry {index} "));
-        }
+fn the_node_keeps_all_links_of_a_large_file() {
+    let mut node = Node::new().rename_file(&"n".repeat(64));
+    let rows = String::from_iter((100..200).map(|quantity| {
+        node.type_entry(json!({"kind": "receive", "item": "diesel", "quantity": quantity}));
+        format!("{quantity:G>128},receive,diesel,{quantity}\n")
+    }));
+    let file = format!("id,kind,item,qty\n{rows}");
+    node.import_file(&file, "--matching-rows skip").unwrap();
+    let part_count = node.node_notes.len();
+    node.assert_booked(&file, "", &[]);
+    assert_eq!(node.node_notes.len(), part_count);
+    assert!(part_count > 1, "the note must exceed one request");
+    for index in [0, 50, 99] {
+        let corrected_file = file.replace(&format!(",{}", 100 + index), ",7");
+        node.assert_asked(&corrected_file, "", "changed_rows", &format!("differs from entry {index} "));
     }
 }
 
@@ -238,18 +230,12 @@ fn a_removed_or_corrected_row_is_noticed_after_the_node_lost_its_disk() {
         let mut node = Node::with_file(file);
         node.set_date("2027-02-12");
         node.lose_disk();
-        let mut healed_node = node.clone();
-        healed_node.assert_booked(file, "", &[]);
-        healed_node.host_notes.clear();
-        healed_node.assert_booked(file, "", &[]);
-        node.assert_asked(&remove_line(file, 3), "--source-kind log", "changed_rows", "60 kg of rice) has no row");
-        // Another host knows nothing.
-        node.host_notes.clear();
+        node.clone().assert_booked(file, "--matching-rows skip", &[]);
         node.assert_asked(&remove_line(file, 3), "--matching-rows skip", "unmatched_entries", "entry 1 ");
         assert!(node.import_file(&remove_line(file, 3).replace("40", "45"), "").is_err());
         node.assert_booked(&remove_line(file, 3), "--matching-rows skip --unmatched-entries keep", &[]);
         let later_file = "kind,item,quantity,date\nreceive,rice,60,2027-02-12\n";
-        node.rename_file("later").assert_booked(later_file, "", &["receive rice 60"]);
+        node.rename_file("later").assert_booked(later_file, "--unmatched-entries keep", &["receive rice 60"]);
     }
 }
 
@@ -333,11 +319,15 @@ fn a_date_outside_the_column_of_dates_changes_no_row_with_an_id() {
 }
 
 #[test]
-fn the_next_file_of_a_name_needs_no_answer_after_the_node_lost_its_disk() {
-    let mut node = Node::with_file(ROWS_WITH_IDS);
+fn after_a_lost_disk_any_file_may_be_a_correction_until_the_user_rules_that_out() {
+    let (mut node, build) = (Node::with_file(ROWS_WITH_IDS), |id| format!("id,kind,item,qty\n{id},receive,oil,7\n"));
     node.lose_disk();
-    node.assert_booked("id,kind,item,qty\nc,receive,oil,7\n", "", &["receive oil 7"]);
-    node.assert_asked("id,kind,item,qty\na,write_off,rice,3\n", "", "changed_rows", "differs from entry 0 ");
+    for (id, answer) in [("c", "keep"), ("d", "final")] {
+        node.assert_asked(&build(id), "", "unmatched_entries", "entry 1 ");
+        node.assert_booked(&build(id), &format!("--unmatched-entries {answer}"), &["receive oil 7"]);
+    }
+    node.assert_booked(&build("e"), "", &["receive oil 7"]);
+    node.assert_asked(ROWS_WITH_IDS, "", "matching_rows", "may be entry 0 ");
 }
 
 #[test]
@@ -345,6 +335,5 @@ fn a_corrected_row_is_booked_after_a_reversal_whose_id_is_lost() {
     let (mut node, file) = (Node::with_file(DATED_ROWS), DATED_ROWS.replace("60", "65"));
     node.reverse_entry(1);
     node.lose_disk();
-    node.host_notes.clear();
     node.assert_booked(&file, "--matching-rows skip", &["receive rice 65"]);
 }

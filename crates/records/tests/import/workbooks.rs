@@ -94,7 +94,8 @@ fn header_cell_that_is_merged_over_the_row_of_units_stays_a_name() {
 #[test]
 fn format_that_scales_a_quantity_is_refused() {
     let build = |format_code| build_formatted_workbook("kind,item,quantity", "receive,rice,12000", format_code);
-    for format_code in [r#"0.0," kg""#, "#,##0,", r#"[>=1000]0.0," t";0" kg""#, "0%", ";;;", r#""kg "0.0"#] {
+    for format_code in [r#"0.0," kg""#, "#,##0,", r#"[>=1000]0.0," t";0" kg""#, "0%", ";;;", r#""kg "0.0"#, r"00\-000"]
+    {
         assert_refused(build(format_code), 2, "number format");
     }
     for format_code in
@@ -199,9 +200,10 @@ fn text_in_strikethrough_is_refused() {
             _ = sheet.write_rich_string(2, column, &[(format, "50"), (&plain, " 500")]).unwrap()
         })
     };
-    assert_refused(write_runs(3, &struck), 3, "\"50 500\" has text in strikethrough");
+    for column in [3, 4] {
+        assert_refused(write_runs(column, &struck), 1, "a part of a cell's text is in strikethrough");
+    }
     assert_entries(write_runs(3, &Format::new().set_bold()), &["receive diesel 50500"]);
-    assert_entries(write_runs(4, &struck), &["receive diesel 700"]);
 }
 
 #[test]

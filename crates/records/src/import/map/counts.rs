@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use slotledger_ledger::{EntryKind, EntryRequest, LotCode, Quantity};
+use slotledger_ledger::{EntryKind, EntryRequest, Item, LotCode, Quantity};
 
 use super::{
     header::Header,
     identity::{ImportedEntry, merge_ids},
-    item_totals::read_goods,
 };
 use crate::import::{
     messages::Messages,
@@ -149,28 +148,34 @@ fn merge_group(mut group: Vec<ImportedEntry>, header: &Header, messages: &mut Me
 
 /// Returns the row of `group` that may be the total of the others. OpenBoxes has a bin without a name, and no totals.
 fn find_sum_of_bins<'a>(group: &'a [ImportedEntry], header: &Header) -> Option<&'a ImportedEntry> {
-    let get_quantity = |entry| read_goods(entry, header).map_or(0.0, |(_, quantity)| quantity);
-    let total: f64 = group.iter().map(get_quantity).sum();
+    let get_quantity = |ImportedEntry { request, .. }: &ImportedEntry| {
+        let item = request.item.as_deref().and_then(|code| header.options.find_item(code));
+        request.quantity.as_ref().and_then(|it| split_count(it, item).ok()).map_or(0, |(number, _)| u128::from(number))
+    };
+    let total: u128 = group.iter().map(get_quantity).sum();
     let names_no_bin = |entry: &ImportedEntry| {
         entry.bin.as_ref().is_none_or(|bin| split_words(bin).iter().any(|word| is_among(word, ALL_BINS_WORDS)))
     };
     let has_bins = !header.is_openboxes && !group.iter().all(names_no_bin);
-    group.iter().find(|entry| has_bins && names_no_bin(entry) && total > 0.0 && 2.0 * get_quantity(entry) == total)
+    group.iter().find(|entry| has_bins && names_no_bin(entry) && total > 0 && 2 * get_quantity(entry) == total)
+}
+
+/// Returns `quantity` in base units, or without an `item` its number and its unit.
+fn split_count(quantity: &Quantity, item: Option<&Item>) -> Result<(u64, Option<String>), String> {
+    match (item, quantity) {
+        (Some(item), _) => quantity.to_base_units(item).map(|number| (number, None)).map_err(|error| error.to_string()),
+        (None, Quantity::BaseUnits(number)) => Ok((*number, None)),
+        (None, Quantity::Text(text)) => (text.split_once(' '))
+            .and_then(|(number, unit)| Some((number.parse().ok()?, Some(unit.to_owned()))))
+            .ok_or_else(|| format!("adding {text:?} to another count needs the item from a catalog; pass --genesis")),
+    }
 }
 
 fn add_part(sum: &mut ImportedEntry, part: &ImportedEntry, header: &Header) -> Result<(), String> {
     let (line, request) = (sum.line, &mut sum.request);
     let item = request.item.as_deref().and_then(|code| header.options.find_item(code));
     let add_quantities = |left: &Option<Quantity>, right: &Option<Quantity>| {
-        let split = |quantity: &Quantity| match (item, quantity) {
-            (Some(item), _) => {
-                quantity.to_base_units(item).map(|number| (number, None)).map_err(|error| error.to_string())
-            }
-            (None, Quantity::BaseUnits(number)) => Ok((*number, None)),
-            (None, Quantity::Text(text)) => (text.split_once(' '))
-                .and_then(|(number, unit)| Some((number.parse().ok()?, Some(unit.to_owned()))))
-                .ok_or_else(|| format!("adding {text:?} to line {line} needs the item from a catalog; pass --genesis")),
-        };
+        let split = |quantity| split_count(quantity, item);
         match (left.as_ref().map(split).transpose()?, right.as_ref().map(split).transpose()?) {
             (None, None) => Ok(None),
             (Some((left, unit)), Some((right, other_unit))) if unit == other_unit => {

@@ -11,7 +11,6 @@ use super::{
     counts::merge_counts,
     header::Header,
     identity::{FileIdentity, IdAssigner, ImportedEntry, number_entries},
-    item_totals::check_item_totals,
     row_parser::RowParser,
     table::Table,
 };
@@ -34,7 +33,7 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
     for row in &table.rows {
         let result = parser.parse_row(row, messages).and_then(|mut row_entries| {
             let row_ids = id_assigner.assign_ids(row, &mut row_entries)?;
-            file.row_ids.extend(row_ids.ids);
+            file.row_ids.extend(row_ids.id);
             // KoboToolbox can store one upload twice, under two values of `_id`.
             let number = header.get_cell(row, Column::KoboId);
             let upload = (row.line, number, entries.len()..entries.len() + row_entries.len());
@@ -42,7 +41,9 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
                 Some((line, first_number, indexes))
                     if line != row.line && (number != first_number || !header.contains(Column::Id)) =>
                 {
-                    merge_upload(&mut entries[indexes], row_entries, line)?;
+                    if !entries[indexes].iter().map(|it| &it.request).eq(row_entries.iter().map(|it| &it.request)) {
+                        return Err(format!("line {line} is the same submission with other content"));
+                    }
                     messages.add_notice(row.line, format!("ignored: line {line} is the same submission"));
                 }
                 _ => entries.extend(row_entries),
@@ -51,7 +52,7 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         });
         messages.record_result(row.line, result);
     }
-    check_item_totals(table, &entries, &file.cancelled_entries, messages);
+    check_rows_under_totals(table, &entries, messages);
     remove_repeated_goods(table, &mut entries, messages);
     let mut entries = merge_lines(merge_counts(entries, &file.cancelled_entries, header, messages), messages);
     entries.retain_mut(|entry| {
@@ -68,6 +69,29 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         messages.add_error(entry.line, format!("id is longer than {MAX_ID_BYTES} bytes"));
     }
     (entries, file)
+}
+
+/// Adds an error for the first of `entries` under each totals row if it may start a list of totals by item or by supplier.
+/// Such a row has no label. It has no id either, and no date or goods of its own.
+fn check_rows_under_totals(table: &Table, entries: &[ImportedEntry], messages: &mut Messages) {
+    let get_goods = |ImportedEntry { request: it, .. }: &ImportedEntry| {
+        (it.kind, it.item.clone(), it.household, it.recipient.clone(), it.counterparty)
+    };
+    for totals_row in table.totals_rows.iter().filter(|_| !table.header.options.has_sections) {
+        let (earlier_entries, later_entries) =
+            entries.split_at(entries.partition_point(|it| it.line < totals_row.line));
+        if let Some(entry) = later_entries.first().filter(|entry| entry.identity.is_derived())
+            && earlier_entries.iter().rev().any(|other| entry.date.is_none() || other.date == entry.date)
+            && earlier_entries.iter().rev().any(|other| get_goods(other) == get_goods(entry))
+        {
+            let message = format!(
+                "the row may be an entry, or a total that sums the rows above it; remove the rows that are totals, or pass \
+                 --sections if the label on line {} only ends a section",
+                totals_row.line
+            );
+            messages.add_error(entry.line, message);
+        }
+    }
 }
 
 /// Removes with an error each row that repeats the id and the goods of another, and would become a second line of its entry. A
@@ -105,17 +129,6 @@ fn check_lot(ImportedEntry { line, request, .. }: &ImportedEntry, header: &Heade
     false
 }
 
-/// Gives the ids of a second copy of an upload to the `entries` of the first, which is on `line`.
-fn merge_upload(entries: &mut [ImportedEntry], copies: Vec<ImportedEntry>, line: u64) -> Result<(), String> {
-    if !entries.iter().map(|entry| &entry.request).eq(copies.iter().map(|copy| &copy.request)) {
-        return Err(format!("line {line} is the same submission with other content"));
-    }
-    for (entry, copy) in entries.iter_mut().zip(copies) {
-        entry.identity.aliases.extend([copy.id].into_iter().chain(copy.identity.aliases));
-    }
-    Ok(())
-}
-
 /// Adds the ids of the cancelled rows to `file`, and the entries that they would be.
 fn read_cancelled_rows(table: &Table, file: &mut FileIdentity) {
     let (header, messages) = (&table.header, &mut Messages::default());
@@ -128,8 +141,7 @@ fn read_cancelled_rows(table: &Table, file: &mut FileIdentity) {
         let zeroed_row = Row { record: record.collect(), ..row.clone() };
         let mut entries =
             [row, &zeroed_row].into_iter().find_map(|row| parser.parse_row(row, messages).ok()).unwrap_or_default();
-        let ids = id_assigner.assign_ids(row, &mut entries).unwrap_or_default().ids;
-        file.row_ids.extend(ids);
+        file.row_ids.extend(id_assigner.assign_ids(row, &mut entries).unwrap_or_default().id);
         for entry in &mut entries {
             // An invalid entry is compared as it is.
             let _ = validate_request(&mut entry.request, header.options.catalog.as_ref());

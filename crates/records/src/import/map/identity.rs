@@ -17,7 +17,7 @@ use crate::import::read::{
     words::{hash_bytes, normalize_key, shorten_hash},
 };
 
-const KOBO_ID_PREFIX: &str = "kobo/";
+pub(crate) const KOBO_ID_PREFIX: &str = "kobo/";
 const KOBO_UUID_PREFIX: &str = "uuid:";
 /// Stands for the date in the id of a row that has none.
 const NO_DATE: &str = "undated";
@@ -39,9 +39,6 @@ pub struct ImportedEntry {
     /// The time of day of the event.
     #[serde(skip)]
     pub(crate) time: Option<TimeOfDay>,
-    /// The date as written and in UTC, if the row's time has an offset. Release 0.3.0 took these for its date.
-    #[serde(skip)]
-    pub(crate) legacy_dates: Option<[Date; 2]>,
     /// The place of counted goods in the depot.
     #[serde(skip)]
     pub(crate) bin: Option<String>,
@@ -61,17 +58,13 @@ pub struct ImportedEntry {
 /// What identifies an entry beside its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Identity {
-    /// The ids that the same event has in another export, or had in version 0.1.0.
-    pub aliases: Vec<String>,
-    /// The prefix of ids that may belong to the same event, although the file cannot tell.
-    pub incomparable_prefix: Option<&'static str>,
     /// If the id is derived from the content, as `row-HASH/DATE/OCCURRENCE`: the hash of the file, which is appended.
     pub file_hash: Option<String>,
     /// Whether the id is the reference of a waybill, because the file has no ids.
     pub is_reference: bool,
-    /// The hash of the row's fields, which does not depend on the size of a pack.
+    /// The hash of the row's fields.
     pub content_hash: String,
-    /// The hash of the entry's first row, with the cells that are not read and the text around the table.
+    /// The hash of the entry's first row, with the cells that are not read.
     pub cell_hash: String,
     /// The hash of the row's KoboToolbox UUID.
     pub uuid_hash: Option<String>,
@@ -94,7 +87,7 @@ pub struct FileIdentity {
     pub(crate) is_tally: bool,
     /// Without one, a title or the user gives all rows one date, or they have none.
     pub(crate) has_date_column: bool,
-    /// The ids and aliases of all rows, even of those that book nothing.
+    /// The ids of all rows, even of those that book nothing.
     pub(crate) row_ids: HashSet<String>,
     /// The entries that the rows with a void status would be.
     pub(crate) cancelled_entries: Vec<ImportedEntry>,
@@ -114,6 +107,11 @@ impl FileIdentity {
             ..Self::default()
         }
     }
+
+    /// Returns whether the file whose `hash` is `other_hash` had the same cells.
+    pub(crate) fn has_cells_of(&self, other_hash: &str) -> bool {
+        self.hash.split('-').next() == other_hash.split('-').next()
+    }
 }
 
 impl ImportedEntry {
@@ -124,7 +122,6 @@ impl ImportedEntry {
             request,
             date,
             time: None,
-            legacy_dates: None,
             bin,
             bin_hashes: Vec::new(),
             empty_bin_hashes: Vec::new(),
@@ -146,51 +143,43 @@ impl ImportedEntry {
 /// The ids of one row.
 #[derive(Default)]
 pub(super) struct RowIds {
-    /// The row's id, if it has one, followed by its aliases.
-    pub ids: Vec<String>,
-    /// The alias that all copies of a KoboToolbox upload share.
+    pub id: Option<String>,
+    /// What all copies of a KoboToolbox upload share.
     pub uuid: Option<String>,
-    incomparable_prefix: Option<&'static str>,
 }
 
 /// Gives ids to the entries of one file, in file order.
 pub(super) struct IdAssigner<'a> {
     header: &'a Header<'a>,
     file_hash: String,
-    /// The hash of the text outside the table.
-    text_hash: String,
     occurrence_counts: HashMap<String, u32>,
 }
 
 impl<'a> IdAssigner<'a> {
     pub fn new(table: &'a Table, file: &FileIdentity) -> Self {
-        let text = String::from_iter(table.title_rows.iter().chain(&table.text_rows).map(Row::format_key));
-        let text_hash = hash_bytes(text.as_bytes());
-        Self { header: &table.header, file_hash: file.hash.clone(), text_hash, occurrence_counts: HashMap::new() }
+        Self { header: &table.header, file_hash: file.hash.clone(), occurrence_counts: HashMap::new() }
     }
 
     /// Sets the ids of the `entries` of `row`, and returns those that the file gives the row.
     pub fn assign_ids(&mut self, row: &Row, entries: &mut [ImportedEntry]) -> Result<RowIds, String> {
         let mut row_ids = self.read_ids(row)?;
         let reference = entries.first().and_then(|entry| entry.request.reference.as_ref());
-        let mut reference_id = reference.filter(|_| row_ids.ids.is_empty()).map(|text| format!("waybill/{text}"));
+        let mut reference_id = reference.filter(|_| row_ids.id.is_none()).map(|text| format!("waybill/{text}"));
         if let Some(prefix) = &self.header.options.id_prefix {
-            let ids = row_ids.ids.iter_mut().chain(&mut row_ids.uuid).chain(&mut reference_id);
+            let ids = row_ids.id.iter_mut().chain(&mut row_ids.uuid).chain(&mut reference_id);
             ids.for_each(|id| *id = format!("{prefix}/{id}"));
         }
         let content_hashes = Vec::from_iter(entries.iter().map(|entry| self.hash_content(&entry.request)));
         let cell_hash = entries.first().map(|entry| self.hash_cells(row, entry, &content_hashes)).unwrap_or_default();
         for (entry, content_hash) in entries.iter_mut().zip(content_hashes) {
             let item = entry.request.item.as_ref().filter(|_| self.header.layout == Layout::Tally);
-            let append_item = |id: &String| item.map_or_else(|| id.clone(), |item| format!("{id}/{item}"));
-            let mut ids = row_ids.ids.iter().chain(&reference_id).map(append_item);
-            let id = ids.next().or_else(|| format_stocktake_id(&entry.request));
+            let id = row_ids.id.as_ref().or(reference_id.as_ref());
+            let id = id.map(|id| item.map_or_else(|| id.clone(), |item| format!("{id}/{item}")));
+            let id = id.or_else(|| format_stocktake_id(&entry.request));
             let identity = Identity {
-                aliases: ids.collect(),
-                incomparable_prefix: row_ids.incomparable_prefix,
                 file_hash: id.is_none().then(|| self.file_hash.clone()),
                 is_reference: reference_id.is_some(),
-                uuid_hash: row_ids.uuid.as_ref().map(|uuid| hash_bytes(append_item(uuid).as_bytes())),
+                uuid_hash: row_ids.uuid.as_ref().map(|uuid| hash_bytes(uuid.as_bytes())),
                 cell_hash: cell_hash.clone(),
                 content_hash,
             };
@@ -214,24 +203,17 @@ impl<'a> IdAssigner<'a> {
             }
             return Ok(RowIds::default());
         };
-        header.get_cell(row, id_column).ok_or_else(|| format!("{id_column} is blank"))?;
-        let mut ids = Vec::from_iter(header.get_cell(row, Column::Id).map(str::to_owned));
-        let own_id_count = ids.len();
-        let number = header.parse_integer::<u64>(row, Column::KoboId)?;
-        ids.extend(number.into_iter().flat_map(|number| [format!("{KOBO_ID_PREFIX}{number}"), number.to_string()]));
-        let uuid = get_kobo_uuid(header, row);
-        ids.extend(uuid.into_iter().flat_map(|uuid| [format!("{KOBO_UUID_PREFIX}{uuid}"), uuid.to_owned()]));
-        if let Some(submission_id) = ids.get(own_id_count).filter(|_| header.contains(Column::KoboParentIndex)) {
-            let repeat_number = self.count_occurrence(submission_id);
-            ids[own_id_count..].iter_mut().for_each(|id| *id = format!("{id}/{repeat_number}"));
+        let text = header.get_cell(row, id_column).ok_or_else(|| format!("{id_column} is blank"))?;
+        let mut kobo_ids = [
+            header.parse_integer::<u64>(row, Column::KoboId)?.map(|number| format!("{KOBO_ID_PREFIX}{number}")),
+            get_kobo_uuid(header, row).map(|uuid| format!("{KOBO_UUID_PREFIX}{uuid}")),
+        ];
+        if let Some(id) = kobo_ids.iter().flatten().next().filter(|_| header.contains(Column::KoboParentIndex)) {
+            let repeat_number = self.count_occurrence(id);
+            kobo_ids.iter_mut().flatten().for_each(|id| *id = format!("{id}/{repeat_number}"));
         }
-        let incomparable_prefix = match id_column {
-            Column::KoboRootUuid => Some(KOBO_ID_PREFIX),
-            Column::KoboId if !header.contains(Column::KoboRootUuid) => Some(KOBO_UUID_PREFIX),
-            _ => None,
-        };
-        let uuid = ids[own_id_count..].iter().find(|id| id.starts_with(KOBO_UUID_PREFIX)).cloned();
-        Ok(RowIds { ids, uuid, incomparable_prefix })
+        let [number_id, uuid] = kobo_ids;
+        Ok(RowIds { id: (id_column == Column::Id).then(|| text.to_owned()).or(number_id).or(uuid.clone()), uuid })
     }
 
     /// The hash covers the fields as the file gives them, so it does not depend on pack sizes or on the ledger's date.
@@ -272,7 +254,7 @@ impl<'a> IdAssigner<'a> {
         let cells = row.values().filter(|(index, _)| self.header.cells.get(*index).is_some_and(is_included));
         let keys = BTreeSet::from_iter(cells.map(|(_, value)| normalize_key(value)));
         let date = entry.date.filter(|_| self.header.contains(Column::Date));
-        let content = (BTreeSet::from_iter(content_hashes), date, entry.time, keys, &self.text_hash);
+        let content = (BTreeSet::from_iter(content_hashes), date, entry.time, keys);
         hash_bytes(&serde_json::to_vec(&content).expect("a row is representable in JSON"))
     }
 

@@ -6,7 +6,6 @@ mod entries;
 pub mod file;
 mod header;
 pub mod identity;
-mod item_totals;
 pub mod options;
 mod register;
 mod row_parser;

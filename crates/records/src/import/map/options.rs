@@ -28,6 +28,8 @@ pub struct ImportOptions {
     pub column_overrides: Vec<(String, Option<Column>)>,
     /// Reads the file as a register even if it has columns of items.
     pub is_register: bool,
+    /// States that the rows under a totals row are entries, and no further totals.
+    pub has_sections: bool,
     /// The kind of rows that name none.
     pub kind: Option<EntryKind>,
     /// The date of rows that name none.
@@ -36,7 +38,7 @@ pub struct ImportOptions {
     pub is_late: bool,
     /// Prepended to each id, or to the entry's number in a file without ids.
     pub id_prefix: Option<String>,
-    /// The name of the file's source, by default the file's name without its extension.
+    /// The value of `--source`, or else the file's name without its extension.
     pub source: String,
     /// Enables names, the checks of codes and units, and the conversion of quantities to base units.
     pub catalog: Option<Catalog>,

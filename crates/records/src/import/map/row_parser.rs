@@ -16,10 +16,7 @@ use super::{
 use crate::import::{
     messages::Messages,
     read::{
-        date::{
-            DateOrder, TimeOfDay, find_date_order, parse_date, parse_expiry, parse_time_cell, parse_time_of_day,
-            parse_timestamp,
-        },
+        date::{DateOrder, TimeOfDay, find_date_order, parse_date, parse_expiry, parse_time_of_day, parse_timestamp},
         number::split_quantity,
         row::Row,
         words::{normalize_key, parse_keyword, parse_kind},
@@ -138,13 +135,8 @@ impl<'a> RowParser<'a> {
         }
         self.check_numeric_lot(&request)?;
         self.apply_date(&mut request, date, item)?;
-        let date_order = self.get_date_order(Column::Date);
-        let legacy_dates = date_text
-            .filter(|text| text.contains(':'))
-            .and_then(|text| Some([parse_date(text, date_order).ok()?, parse_timestamp(text, date_order, 0).ok()?]));
         Ok(ImportedEntry {
             time: self.read_time(row, kind, date_text),
-            legacy_dates,
             bin_hashes: Vec::from_iter(
                 header.get_cell(row, Column::Bin).filter(|_| kind == EntryKind::Count).map(hash_bin),
             ),
@@ -263,7 +255,7 @@ impl<'a> RowParser<'a> {
         let zone_minutes = self.options.get_zone_minutes();
         let title = self.title_date.filter(|_| kind == EntryKind::Count && date_text.is_none());
         (date_text.and_then(|text| parse_time_of_day(text, zone_minutes)))
-            .or_else(|| parse_time_cell(self.header.get_cell(row, Column::Time)?, zone_minutes))
+            .or_else(|| parse_time_of_day(self.header.get_cell(row, Column::Time)?, zone_minutes))
             .or_else(|| parse_time_of_day(title?.1, zone_minutes))
     }
 

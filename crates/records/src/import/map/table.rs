@@ -7,7 +7,7 @@ use super::{
     header::{Header, Layout, describe_strikethrough},
     options::ImportOptions,
     titles::{check_titles, is_text},
-    totals::{TotalsRow, remove_totals},
+    totals::remove_totals,
 };
 use crate::import::{
     messages::{ImportError, MAX_FILE_BYTES, Messages},
@@ -40,7 +40,7 @@ pub(super) struct Table<'a> {
     pub rows: Vec<Row>,
     /// The rows whose status is void.
     pub cancelled_rows: Vec<Row>,
-    pub totals_rows: Vec<TotalsRow>,
+    pub totals_rows: Vec<Row>,
     /// A hash of every cell's letters and digits, so it does not depend on the file's format.
     pub file_hash: blake3::Hash,
 }
@@ -100,7 +100,7 @@ impl<'a> Table<'a> {
             }
         }
         let totals_rows = remove_totals(&mut rows, &header, messages);
-        for TotalsRow { row, .. } in totals_rows.iter().filter(|it| !is_text(&it.row, &header)) {
+        for row in totals_rows.iter().filter(|row| !is_text(row, &header)) {
             let is_number = |cell| {
                 [DecimalMark::Point, DecimalMark::Comma].iter().any(|&it| split_quantity(cell, Some(it)).is_ok())
             };

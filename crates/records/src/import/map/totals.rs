@@ -19,24 +19,9 @@ use crate::import::{
 };
 
 const LABEL_WORDS: &str = "total totals subtotal subtotals sum totaux totale totales summe gesamt forward";
-const SECTION_WORDS: &str = "subtotal sub page forward";
-/// The words of a label that announces several totals.
-const LIST_WORDS: &str = "totals subtotals totaux totales summary by per";
 const QUALIFIER_WORDS: &str = "grand sub sous page running carried brought balance";
 const AMBIGUOUS_TOTAL_ERROR: &str = "the row is labelled as a total or sums the rows above it, but may be an \
                                                 entry; remove the row or the label, or unmerge its cells";
-
-/// A row that was ignored as a total.
-pub(super) struct TotalsRow {
-    pub row: Row,
-    /// Whether it sums one item.
-    pub has_item: bool,
-    pub has_figure: bool,
-    /// Whether its label announces several totals, and it has no figure.
-    pub is_heading: bool,
-    /// Whether its label just ends a section.
-    pub is_subtotal: bool,
-}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Label {
@@ -62,7 +47,7 @@ struct Sums {
 type SumsByItem = HashMap<Option<String>, Sums>;
 
 /// Removes and returns the totals rows, with a notice. Removes with an error the rows that may or may not be totals.
-pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut Messages) -> Vec<TotalsRow> {
+pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut Messages) -> Vec<Row> {
     let figure_indexes = header.list_figure_indexes();
     let has_key = |row: &Row| {
         let key_columns: &[Column] = match (header.layout, header.get_kind(row)) {
@@ -133,16 +118,7 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             Some(false) => [&mut running_sums, &mut section_sums].into_iter().for_each(|sums| add_row(sums, row)),
             Some(true) => {
                 messages.add_notice(row.line, "ignored: a totals row");
-                let (words, has_figure) =
-                    (split_words(&row.join_values()), read_figures(row).iter().any(|it| *it != 0.0));
-                let has_word = |keywords| words.iter().any(|word| is_among(word, keywords));
-                totals_rows.push(TotalsRow {
-                    row: row.clone(),
-                    has_item: has_key(row),
-                    has_figure,
-                    is_heading: !has_figure && has_word(LIST_WORDS),
-                    is_subtotal: has_word(SECTION_WORDS),
-                });
+                totals_rows.push(row.clone());
                 section_sums.retain(|key, _| has_key(row) && !list_keys(row).any(|own_key| own_key == *key));
             }
             None => messages.add_error(row.line, AMBIGUOUS_TOTAL_ERROR),

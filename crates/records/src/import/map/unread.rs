@@ -221,7 +221,7 @@ impl<'a> TextReader<'a> {
             return Err(format!("this title gives the rows under it another date; {remedy}"));
         }
         // The label of a total often has other digits, as in `Page 2 total` or an item's code.
-        let has_date = match totals_rows.binary_search_by_key(&row.line, |it| it.row.line).is_ok() {
+        let has_date = match totals_rows.binary_search_by_key(&row.line, |it| it.line).is_ok() {
             true => row.values().any(|(_, cell)| may_contain_date(cell) && header.options.find_item(cell).is_none()),
             false => text.contains(char::is_numeric) && text.parse::<u16>().is_err(),
         };

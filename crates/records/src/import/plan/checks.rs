@@ -1,6 +1,5 @@
 //! Refuses the new rows that the comparison cannot vouch for.
 
-use rustc_hash::FxHashSet;
 use slotledger_ledger::{Catalog, EntryKind};
 
 use super::{
@@ -24,9 +23,6 @@ pub(super) fn check_new_rows(
     let lines = &claims.history.lines;
     let counts =
         Vec::from_iter(lines.iter().filter(|booked| booked.is_standing() && booked.line.kind == EntryKind::Count));
-    let prefixes = FxHashSet::from_iter(claims.rows.iter().filter_map(|row| row.entry.identity.incomparable_prefix));
-    let is_used = |prefix: &&str| lines.iter().flat_map(|booked| &booked.ids).any(|id| id.starts_with(prefix));
-    let has_other_ids = prefixes.iter().any(is_used);
     for row in claims.rows.iter().filter(|row| row.is_open()) {
         let is_declared_new = answers.new_lines.contains(&row.entry.line);
         let may_be_booked = !is_declared_new && answers.matching_rows != Some(MatchingRows::Book);
@@ -34,10 +30,6 @@ pub(super) fn check_new_rows(
         let gap_end_date = depot.gap_end_date.filter(|end_date| row.line.date <= Some(end_date.add_days(1)));
         let error = if let Some(error) = &row.entry.waybill_error {
             error.clone()
-        } else if has_other_ids && may_be_booked {
-            "an earlier KoboToolbox import used the other one of _id and rootUuid; export both columns, or pass \
-             --matching-rows book if the submission is new"
-                .to_owned()
         } else if let Some(end_date) = gap_end_date.filter(|_| may_be_booked) {
             format!(
                 "the node lacks some of this depot's entries up to {end_date}, so it cannot compare the row with them; fill \

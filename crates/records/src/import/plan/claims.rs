@@ -9,7 +9,7 @@ use super::{
     history::{BookedLine, History},
     line::{Line, hash_key},
 };
-use crate::import::map::identity::ImportedEntry;
+use crate::import::map::identity::{FileIdentity, ImportedEntry};
 
 pub(crate) struct RowLine<'a> {
     pub line: Line<'a>,
@@ -35,20 +35,11 @@ impl RowLine<'_> {
 
     /// Returns whether the row has the content of `booked`, and may have its date.
     pub fn is_equal(&self, booked: &BookedLine) -> bool {
-        booked.iter_forms().any(|form| self.has_form(form, booked) && self.may_have_date(form.date, booked))
-    }
-
-    /// Returns whether the row has no id, and `booked` is of a row with other cells.
-    pub fn has_other_cells(&self, booked: &BookedLine) -> bool {
-        let cell_hash = booked.source.and_then(|source| source.row.as_ref());
-        !self.has_id() && cell_hash.is_some_and(|hash| *hash != self.entry.identity.cell_hash)
-    }
-
-    fn has_form(&self, form: &Line, booked: &BookedLine) -> bool {
-        // The size of a pack may have changed.
-        let has_same_figures = booked.content_hash == Some(&self.entry.identity.content_hash)
-            && (booked.is_standing() || booked.linked_line.is_none());
-        self.line.has_same_fields(form) && (self.line.quantity == form.quantity || has_same_figures)
+        booked.iter_forms().any(|form| {
+            self.line.has_same_fields(form)
+                && self.line.quantity == form.quantity
+                && self.may_have_date(form.date, booked)
+        })
     }
 
     pub fn may_have_date(&self, booked_date: Option<Date>, booked: &BookedLine) -> bool {
@@ -57,10 +48,7 @@ impl RowLine<'_> {
             (None, _) => true,
             // Before the catalog had its offset, a date east of UTC could be the ledger's next.
             (Some(date), None) => date <= booked.submission.date.add_days(is_legacy.into()),
-            (Some(date), Some(booked_date)) => {
-                date == booked_date
-                    || is_legacy && self.entry.legacy_dates.is_some_and(|dates| dates.contains(&booked_date))
-            }
+            (Some(date), Some(booked_date)) => date == booked_date,
         }
     }
 }
@@ -87,6 +75,11 @@ impl<'a> Claims<'a> {
             })
         });
         Self { rows: rows.collect(), is_claimed: vec![false; history.lines.len()], history }
+    }
+
+    /// Returns whether `file`, which has these rows, gives ids.
+    pub fn has_ids(&self, file: &FileIdentity) -> bool {
+        !file.row_ids.is_empty() || self.rows.iter().any(RowLine::has_id)
     }
 
     /// Lets each open row claim the oldest free booked line that shares a key with it and passes `is_match`. A standing
@@ -135,40 +128,20 @@ impl<'a> Claims<'a> {
         is_booked: impl Fn(&BookedLine) -> bool,
         is_match: impl Fn(&RowLine, &BookedLine) -> bool,
     ) -> Vec<usize> {
-        /// Stands in a key for the date of a line that has none, and for any date.
-        const UNDATED: Option<Option<Date>> = Some(None);
-        const ANY_DATE: Option<Option<Date>> = None;
         let mut row_indexes = self.claim_same_cells(&is_row, &is_booked, &is_match);
-        for (is_exact, is_by_hash) in [(true, false), (true, true), (false, false), (false, true)] {
-            let create_key = |line: &Line, content_hash: Option<&str>, date| {
-                hash_key((
-                    line.subject,
-                    line.get_base_units().filter(|_| !is_by_hash),
-                    content_hash.filter(|_| is_by_hash),
-                    date,
-                ))
-            };
-            let list_row_keys = |row: &RowLine| {
-                let legacy_dates = row.entry.legacy_dates.into_iter().flatten().map(|date| Some(Some(date)));
-                let dates = match (is_exact, row.line.date) {
-                    _ if !is_row(row) => Vec::new(),
-                    (true, date) => vec![Some(date)],
-                    (false, None) => vec![ANY_DATE],
-                    (false, Some(_)) => legacy_dates.chain([UNDATED]).collect(),
-                };
-                Vec::from_iter(
-                    dates.into_iter().map(|date| create_key(&row.line, Some(&row.entry.identity.content_hash), date)),
-                )
-            };
-            let list_booked_keys = |booked: &BookedLine| {
-                let forms = booked.iter_forms().filter(|_| is_booked(booked));
-                Vec::from_iter(forms.flat_map(|form| {
-                    [Some(form.date), ANY_DATE].map(|date| create_key(form, booked.content_hash, date))
-                }))
-            };
-            row_indexes.extend(self.claim_lines(list_row_keys, list_booked_keys, |row, booked| {
-                row.is_equal(booked) && is_match(row, booked)
-            }));
+        // A date of `None` in a key stands for any date. A dated row may also be a line without a date.
+        let create_key =
+            |line: &Line, date: Option<Option<Date>>| hash_key((line.subject, line.get_base_units(), date));
+        for is_exact in [true, false] {
+            let get_date = |row: &RowLine| if is_exact { Some(row.line.date) } else { row.line.date.map(|_| None) };
+            row_indexes.extend(self.claim_lines(
+                |row| is_row(row).then(|| create_key(&row.line, get_date(row))),
+                |booked| {
+                    let forms = booked.iter_forms().filter(|_| is_booked(booked));
+                    Vec::from_iter(forms.flat_map(|form| [Some(form.date), None].map(|date| create_key(form, date))))
+                },
+                |row, booked| row.is_equal(booked) && is_match(row, booked),
+            ));
         }
         row_indexes
     }

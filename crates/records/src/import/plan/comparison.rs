@@ -1,58 +1,27 @@
 //! Finds the booked line that each row of a file stands for, or may stand for.
 
-use std::collections::BTreeSet;
-
 use rustc_hash::{FxHashMap, FxHashSet};
-use slotledger_ledger::EntryKind;
 
 use super::{
     claims::{Claims, RowLine},
     history::BookedLine,
     line::{Line, hash_key},
-    source::SourceName,
+    sheets::Scope,
     submission::SubmissionState,
 };
 use crate::import::{
     answers::Answers,
-    map::{identity::FileIdentity, options::DepotState},
+    map::{identity::KOBO_ID_PREFIX, options::DepotState},
 };
 
-/// The booked lines for which a file must have rows.
-pub(super) struct Scope<'a> {
-    pub file: &'a FileIdentity,
-    pub name: &'a SourceName,
-    /// The sheets of which the file is a version.
-    pub sheets: BTreeSet<usize>,
-}
-
-impl Scope<'_> {
-    /// Returns whether the file has the row of one of the ids of `booked`, even a cancelled or an empty one.
-    pub fn has_id(&self, booked: &BookedLine) -> bool {
-        // The cells of a tally row and the lines of a confirmation have the row's id, followed by their item.
-        let has_suffix = self.file.is_tally || booked.line.kind == EntryKind::Confirm;
-        let ids = booked.ids.iter().filter(|_| !self.file.row_ids.is_empty());
-        let mut row_ids = ids.flat_map(|id| {
-            let end = has_suffix.then(|| id.rfind(&format!("/{}", booked.line.item))).flatten();
-            (!self.file.is_tally).then_some(&**id).into_iter().chain(end.map(|end| &id[..end]))
-        });
-        row_ids.any(|id| self.file.row_ids.contains(id))
-    }
-
-    pub fn is_in_sheets(&self, booked: &BookedLine) -> bool {
-        booked.sheet.is_some_and(|sheet| self.sheets.contains(&sheet))
-    }
-
-    pub fn contains(&self, booked: &BookedLine) -> bool {
-        (self.is_in_sheets(booked) || self.has_id(booked)) && !booked.is_detached(&self.name.hash)
-    }
-}
-
 /// Pairs the rows with the lines that are booked under their ids, and adds the sheets of those to `scope`.
-pub(super) fn compare_ids(claims: &mut Claims, scope: &mut Scope, depot: &DepotState) {
+pub(super) fn compare_ids<'a>(claims: &mut Claims<'a>, scope: &mut Scope<'a>, depot: &DepotState) {
     let list_row_keys = |row: &RowLine| {
-        let identity = &row.entry.identity;
         let id = row.entry.get_submission_id();
-        Vec::from_iter([&id].into_iter().chain(&identity.aliases).chain(&identity.uuid_hash).map(hash_key))
+        // Release 0.1.0 took the bare number of a KoboToolbox submission for its id.
+        Vec::from_iter(
+            [&id, &id.replacen(KOBO_ID_PREFIX, "", 1)].into_iter().chain(&row.entry.identity.uuid_hash).map(hash_key),
+        )
     };
     let list_booked_keys = |booked: &BookedLine| {
         let is_released = !booked.is_standing() && booked.is_detached(&scope.name.hash);
@@ -120,22 +89,6 @@ pub(super) fn compare_contents(
     }
 }
 
-/// Makes each row without an id a matching one if it has claimed a line whose row had other cells, and
-/// the line's sheet `is_assumed` or rests on this host's notes, which lack the imports of other hosts.
-pub(super) fn doubt_other_cells(claims: &mut Claims, is_assumed: bool, answers: &Answers) {
-    let has_other_cells = |row: &RowLine, booked: &BookedLine| {
-        (is_assumed || booked.is_known_to_host_only) && row.has_other_cells(booked)
-    };
-    let is_named =
-        |line| answers.new_lines.contains(&line) || answers.booked_as.iter().any(|(other, _)| *other == line);
-    claims.release_rows(|row, booked| {
-        is_named(row.entry.line) && booked.is_some_and(|booked| has_other_cells(row, booked))
-    });
-    for row in &mut claims.rows {
-        row.is_matching |= row.booked_index.is_some_and(|index| has_other_cells(row, &claims.history.lines[index]));
-    }
-}
-
 /// Withdraws each claim on a reversed or rejected entry whose row is to be booked again: because the user says so, or
 /// because another line of that entry has changed.
 pub(super) fn release_void_entries(claims: &mut Claims, scope: &Scope, answers: &Answers) {
@@ -158,13 +111,7 @@ pub(super) fn release_void_entries(claims: &mut Claims, scope: &Scope, answers: 
 }
 
 /// Pairs the open rows with the lines from elsewhere that have their date, kind, item and party.
-pub(super) fn find_matching_lines(
-    claims: &mut Claims,
-    scope: &Scope,
-    previous_sheets: &BTreeSet<usize>,
-    depot: &DepotState,
-    answers: &Answers,
-) {
+pub(super) fn find_matching_lines(claims: &mut Claims, scope: &Scope, depot: &DepotState, answers: &Answers) {
     // A count with a cut-off has the same effect however often it is booked.
     let is_row =
         |row: &RowLine| !answers.new_lines.contains(&row.entry.line) && row.line.request.after_sequence.is_none();
@@ -176,11 +123,19 @@ pub(super) fn find_matching_lines(
             SubmissionState::Reversed => may_be_row && booked.detached_by.is_empty(),
             _ => false,
         };
-        is_candidate && !scope.contains(booked) && booked.sheet.is_none_or(|sheet| !previous_sheets.contains(&sheet))
+        is_candidate && !scope.contains(booked)
+    };
+    // The user has stated that the other sources with these columns are other events. Only a copy prompts a question.
+    let is_other_sheet = |booked: &BookedLine| {
+        !scope.is_in_sheets(booked)
+            && booked.source.is_some_and(|it| {
+                it.label.is_some() && it.has_columns_of(scope.file) && !scope.file.has_cells_of(&it.file)
+            })
     };
     let may_be_same_day = |row: &RowLine, booked: &BookedLine| {
         let is_live = booked.submission.is_live() && !booked.submission.has_lost_source();
-        !is_live || row.line.date.is_none_or(|date| booked.list_dates().any(|other| other == date))
+        (!is_live || row.line.date.is_none_or(|date| booked.list_dates().any(|other| other == date)))
+            && (row.has_id() || row.line.date.is_some() || !is_other_sheet(booked))
     };
     // Two ids name two events, unless one has left the file.
     let lacks_id = |booked: &BookedLine| is_foreign(booked) && !booked.has_row_id;
@@ -231,7 +186,9 @@ pub(super) fn find_matching_lines(
                 (is_row(row) && row.has_id() == has_id && !row.entry.is_count()).then_some(key)
             },
             |booked| {
-                let is_candidate = booked.is_standing() && if has_id { lacks_id(booked) } else { is_foreign(booked) };
+                let is_candidate = booked.is_standing()
+                    && !is_other_sheet(booked)
+                    && if has_id { lacks_id(booked) } else { is_foreign(booked) };
                 Vec::from_iter(
                     booked.list_dates().filter(|_| is_candidate).map(|date| hash_key((booked.line.subject, date))),
                 )

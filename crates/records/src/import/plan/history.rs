@@ -11,6 +11,7 @@ use super::{
     source::RowSource,
     submission::{Submission, SubmissionState},
 };
+use crate::import::{answers::SourceRule, map::identity::FileIdentity};
 
 pub(crate) struct BookedLine<'a> {
     pub line: Line<'a>,
@@ -25,14 +26,11 @@ pub(crate) struct BookedLine<'a> {
     pub ids: Vec<Cow<'a, str>>,
     /// Whether a file gave it one of `ids`.
     pub has_row_id: bool,
-    pub content_hash: Option<&'a str>,
     pub uuid_hash: Option<&'a str>,
     /// The names of the sources that need no row for it.
     pub detached_by: Vec<&'a str>,
-    /// Whether only a note of this host links it to a row.
-    pub is_known_to_host_only: bool,
-    /// The index of its sheet, which is a file with all its versions.
-    pub sheet: Option<usize>,
+    /// Its sheet: a file with all its versions, which may have several names.
+    pub sheet: Option<&'a str>,
 }
 
 pub(crate) struct History<'a> {
@@ -43,8 +41,8 @@ pub(crate) struct History<'a> {
     pub lines: Vec<BookedLine<'a>>,
     /// For each submission, the indexes of its lines. An entry that an import has corrected has none.
     pub line_ranges: Vec<Range<usize>>,
-    /// The sheet of each [`RowSource::file`].
-    pub sheets_by_version: FxHashMap<&'a str, usize>,
+    /// The sheet of each [`RowSource::name`] and [`RowSource::file`].
+    sheets: FxHashMap<&'a str, &'a str>,
 }
 
 impl<'a> BookedLine<'a> {
@@ -73,36 +71,22 @@ impl<'a> BookedLine<'a> {
     /// Records that the row `id` of `source` booked the line. `first_item` is that of the entry's first line.
     fn add_row(&mut self, id: &'a str, source: &'a RowSource, first_item: &str) {
         let id = source.id.as_deref().unwrap_or(id.trim_end_matches('~'));
-        match source.lines.get(self.line.index) {
-            // The id of a tally row's cell ends with its item.
-            Some((content_hash, uuid_hash)) => {
-                let row_id = id.strip_suffix(first_item).filter(|_| !source.is_derived);
-                self.ids.extend(row_id.map(|row_id| format!("{row_id}{}", self.line.item).into()));
-                (self.content_hash, self.uuid_hash) = (Some(content_hash.as_str()), uuid_hash.as_deref());
-            }
-            None => {
-                self.ids.push(id.into());
-                (self.content_hash, self.uuid_hash) =
-                    (source.content.as_deref(), source.uuid.as_deref().or(self.uuid_hash));
-            }
-        }
+        // The id of a tally row's cell ends with its item.
+        let row_id = id.strip_suffix(first_item).filter(|_| source.has_cells && !source.is_derived);
+        self.ids.push(row_id.map_or(id.into(), |row_id| format!("{row_id}{}", self.line.item).into()));
+        self.uuid_hash = source.uuid.as_deref().or(self.uuid_hash);
         self.source = Some(source);
         self.has_row_id |= !source.is_derived;
     }
 }
 
 impl<'a> History<'a> {
-    pub fn new(submissions: &'a [Submission], notes: &'a [ImportNote], host_note_count: usize) -> Self {
+    pub fn new(submissions: &'a [Submission], notes: &'a [ImportNote]) -> Self {
         let is_correction = |submission: &Submission| submission.source.as_ref().is_some_and(|it| it.is_correction);
         let corrections = submissions.iter().filter(|it| is_correction(it) && it.state == SubmissionState::Accepted);
         let corrected_sequences = FxHashSet::from_iter(corrections.map(|it| it.request.target_sequence));
-        let mut history = Self {
-            submissions,
-            notes,
-            lines: Vec::new(),
-            line_ranges: Vec::new(),
-            sheets_by_version: FxHashMap::default(),
-        };
+        let mut history =
+            Self { submissions, notes, lines: Vec::new(), line_ranges: Vec::new(), sheets: FxHashMap::default() };
         for (entry_index, submission) in submissions.iter().enumerate() {
             let start = history.lines.len();
             let is_omitted = submission.state == SubmissionState::Unknown
@@ -124,7 +108,7 @@ impl<'a> History<'a> {
             }
             history.line_ranges.push(start..history.lines.len());
         }
-        history.apply_notes(host_note_count);
+        history.apply_notes();
         history.assign_sheets();
         history
     }
@@ -142,10 +126,8 @@ impl<'a> History<'a> {
                 linked_line: None,
                 ids: Vec::new(),
                 has_row_id: false,
-                content_hash: None,
                 uuid_hash: None,
                 detached_by: Vec::new(),
-                is_known_to_host_only: false,
                 sheet: None,
             };
             match &submission.source {
@@ -157,7 +139,7 @@ impl<'a> History<'a> {
         }
     }
 
-    fn apply_notes(&mut self, host_note_count: usize) {
+    fn apply_notes(&mut self) {
         let (submissions, notes) = (self.submissions, self.notes);
         let indexes_by_id: FxHashMap<_, _> = submissions.iter().map(|it| it.id.as_str()).zip(0..).collect();
         let indexes_by_sequence: FxHashMap<_, _> = submissions.iter().map(|it| it.sequence).zip(0..).collect();
@@ -166,15 +148,8 @@ impl<'a> History<'a> {
                 .map_or_else(|| indexes_by_id.get(entry_id.as_str()), |_| indexes_by_sequence.get(sequence))?;
             (submissions[index].has_lost_id() || submissions[index].id == *entry_id).then_some(index)
         };
-        let booked_rows = notes.iter().flat_map(|note| &note.booked_rows).map(|link| (link, true));
-        let links = notes
-            .iter()
-            .enumerate()
-            .flat_map(|(index, note)| note.links.iter().map(move |link| (link, index < host_note_count)));
-        for (link, is_of_host) in booked_rows.chain(links) {
-            if let Some(entry_index) = find_entry(&link.entry) {
-                self.apply_link(link, entry_index, is_of_host);
-            }
+        for link in notes.iter().flat_map(|note| &note.links) {
+            find_entry(&link.entry).inspect(|&entry_index| self.apply_link(link, entry_index));
         }
         for note in notes {
             let name = note.source.name.as_str();
@@ -191,59 +166,57 @@ impl<'a> History<'a> {
         }
     }
 
-    fn apply_link(
-        &mut self,
-        Link { line_index, id, source, request, .. }: &'a Link,
-        entry_index: usize,
-        is_of_host: bool,
-    ) {
+    fn apply_link(&mut self, Link { line_index, id, source, request, .. }: &'a Link, entry_index: usize) {
         let lines = &mut self.lines[self.line_ranges[entry_index].clone()];
-        let Some(first_item) = lines.first().map(|booked| booked.line.item) else { return };
-        let Some(request) = request else {
-            for booked in lines.iter_mut().filter(|booked| booked.source.is_none()) {
-                booked.add_row(id, source, first_item);
-                (booked.line.date, booked.is_known_to_host_only) = (booked.line.date.or(source.date), is_of_host);
-            }
-            return;
-        };
+        let Some((first_item, request)) = lines.first().map(|it| it.line.item).zip(request.as_ref()) else { return };
         for row_line in Line::split_request(request, source.date) {
-            // The node and the host may both have a link of release 0.3.0, which names no line.
+            // A link of release 0.3.0 names no line, and may be stored twice.
             let is_linked = |booked: &BookedLine| booked.ids.iter().any(|other| other == id.trim_end_matches('~'));
             let candidates = lines.iter().filter(|booked| booked.line.subject[1] == row_line.subject[1]);
             let best_line = candidates.min_by_key(|booked| (!is_linked(booked), booked.linked_line.is_some()));
             if let Some(booked) = line_index.or(best_line.map(|it| it.line.index)).and_then(|it| lines.get_mut(it)) {
                 booked.add_row(id, source, first_item);
-                (booked.linked_line, booked.is_known_to_host_only) = (Some(row_line), is_of_host);
+                booked.linked_line = Some(row_line);
             }
         }
     }
 
     /// Iterates over the sources of all entries, links and notes.
     pub fn iter_sources(&self) -> impl Iterator<Item = &'a RowSource> + use<'a> {
-        let links = self.notes.iter().flat_map(|note| note.booked_rows.iter().chain(&note.links));
+        let links = self.notes.iter().flat_map(|note| &note.links);
         (self.submissions.iter().flat_map(|submission| &submission.source))
             .chain(links.map(|link| &link.source))
             .chain(self.notes.iter().map(|note| &note.source))
     }
 
-    /// Two versions are of one sheet if one names the other as a parent, or both are connected to a third.
+    /// Returns the last rule that the user has stated for the columns of `file`.
+    pub fn get_rule(&self, file: &FileIdentity) -> Option<SourceRule> {
+        self.notes.iter().rev().filter(|note| note.source.has_columns_of(file)).find_map(|note| note.source_by)
+    }
+
+    /// Returns the sheet of `key`, which is a [`RowSource::name`] or a [`RowSource::file`].
+    pub fn get_sheet(&self, key: &str) -> Option<&'a str> {
+        self.sheets.get(key).copied()
+    }
+
+    /// A source's name, its files and their parents are of one sheet.
     fn assign_sheets(&mut self) {
         let mut neighbours = FxHashMap::<&str, FxHashSet<&str>>::default();
         for source in self.iter_sources() {
-            neighbours.entry(&source.file).or_default().extend(source.parents.iter().map(String::as_str));
-            for parent in &source.parents {
-                neighbours.entry(parent).or_default().insert(&source.file);
+            for key in source.parents.iter().chain([&source.file]) {
+                neighbours.entry(&source.name).or_default().insert(key);
+                neighbours.entry(key).or_default().insert(&source.name);
             }
         }
-        for (sheet, source) in self.iter_sources().enumerate() {
-            let mut queue = vec![source.file.as_str()];
-            while let Some(version) = queue.pop() {
-                self.sheets_by_version.entry(version).or_insert(sheet);
-                queue.extend(neighbours.remove(version).into_iter().flatten());
+        for source in self.iter_sources() {
+            let mut queue = vec![source.name.as_str()];
+            while let Some(key) = queue.pop() {
+                self.sheets.entry(key).or_insert(&source.name);
+                queue.extend(neighbours.remove(key).into_iter().flatten());
             }
         }
         for booked in &mut self.lines {
-            booked.sheet = booked.source.map(|source| self.sheets_by_version[source.file.as_str()]);
+            booked.sheet = booked.source.map(|source| self.sheets[source.name.as_str()]);
         }
     }
 }

@@ -2,29 +2,24 @@
 
 use std::collections::BTreeSet;
 
-use rustc_hash::FxHashMap;
 use slotledger_ledger::{Catalog, EntryKind, Question};
 
 use super::{
     checks::{check_new_rows, has_equal_entry_across_count},
     claims::{Claims, RowLine},
-    comparison::{
-        Scope, compare_contents, compare_ids, doubt_other_cells, find_changed_lines, find_matching_lines,
-        release_void_entries,
-    },
+    comparison::{compare_contents, compare_ids, find_changed_lines, find_matching_lines, release_void_entries},
     history::{BookedLine, History},
     note::{EntryKey, ImportNote, Link},
     questions::{
         ask_about_changed_rows, ask_about_matching_rows, ask_about_unmatched_entries, describe_entries, describe_pairs,
         list_unmatched_lines,
     },
-    sheets::{ask_about_equal_sheet, choose_sheets},
-    source::SourceName,
+    sheets::{Scope, ask_for_source},
     steps::{Step, StepBuilder, extract_line},
     submission::{Submission, SubmissionState},
 };
 use crate::import::{
-    answers::{Answers, ChangedRows, MatchingRows, SourceKind, UnmatchedEntries},
+    answers::{Answers, ChangedRows, MatchingRows, SourceRule, UnmatchedEntries, join_questions},
     map::{
         identity::{FileIdentity, ImportedEntry},
         options::DepotState,
@@ -43,14 +38,14 @@ pub struct PlanInput<'a> {
     pub entries: &'a [ImportedEntry],
     /// The file.
     pub file: &'a FileIdentity,
-    /// The name of its source.
+    /// The value of `--source`, or else the name of the file.
     pub source: &'a str,
     /// All of the depot's entries, oldest first.
     pub submissions: &'a [Submission],
     /// The notes of earlier imports, oldest first.
     pub notes: &'a [ImportNote],
-    /// How many of `notes`, from the first, are the host's. The others are the node's.
-    pub host_note_count: usize,
+    /// The open question about the parts of the file that are not read.
+    pub unread_question: Option<&'a Question>,
     /// The ledger's catalog.
     pub catalog: &'a Catalog,
     /// The submitting depot.
@@ -91,6 +86,8 @@ pub struct Plan {
     pub question: Option<Question>,
     /// Nothing may be submitted if there is an error.
     pub messages: Messages,
+    /// The value of `--source` that names the file's source.
+    pub source: String,
     /// The entries to submit, in order.
     pub steps: Vec<Step>,
     /// In line order.
@@ -108,22 +105,26 @@ pub struct Plan {
 /// Plans an import. A question or an error in the result means that nothing may be submitted.
 pub fn plan_import(input: PlanInput) -> Plan {
     let PlanInput { file, catalog, depot, answers, .. } = input;
-    let name = &SourceName::new(input.source);
-    let mut claims = Claims::new(input.entries, History::new(input.submissions, input.notes, input.host_note_count));
-    let choice = choose_sheets(&claims, file, name, answers);
-    let mut plan = Plan { question: choice.question, ..Plan::default() };
-    let mut scope = Scope { file, name, sheets: choice.sheets };
+    let mut claims = Claims::new(input.entries, History::new(input.submissions, input.notes));
+    let mut scope = Scope::new(&claims, file, input.source, answers);
+    let mut plan = Plan { question: input.unread_question.cloned(), ..Plan::default() };
+    // The depot's first file is new, but a layout needs only one question if this one joins the other.
+    if !scope.is_stated && (plan.question.is_some() || claims.history.lines.iter().any(|it| it.source.is_some())) {
+        let question = ask_for_source(&claims, file, input.source, catalog);
+        plan.question = plan.question.into_iter().chain([question]).reduce(join_questions);
+    }
     compare_ids(&mut claims, &mut scope, depot);
+    // The one date of a log is that of its last rows.
+    let ignores_dates = scope.rule == Some(SourceRule::Columns) && !file.has_date_column;
     let compare_versions = |claims: &mut Claims, scope: &Scope, new_lines: &[u64]| {
-        claims.rows.iter_mut().for_each(|row| row.line.date = row.entry.date.filter(|_| !choice.ignores_dates));
+        claims.rows.iter_mut().for_each(|row| row.line.date = row.entry.date.filter(|_| !ignores_dates));
         compare_contents(claims, scope, depot, |row| !new_lines.contains(&row.entry.line));
         claims.rows.iter_mut().for_each(|row| row.line.date = row.entry.date);
         release_void_entries(claims, scope, answers);
     };
     compare_versions(&mut claims, &scope, &[]);
-    doubt_other_cells(&mut claims, choice.is_assumed, answers);
 
-    find_matching_lines(&mut claims, &scope, &choice.previous_sheets, depot, answers);
+    find_matching_lines(&mut claims, &scope, depot, answers);
     plan.differences.matching = describe_pairs(&claims, |row| row.is_matching, "may be", catalog);
     if answers.matching_rows == Some(MatchingRows::Book) {
         claims.release_rows(|row, _| row.is_matching);
@@ -131,20 +132,19 @@ pub fn plan_import(input: PlanInput) -> Plan {
         if answers.matching_rows.is_none() {
             plan.question.get_or_insert_with(|| ask_about_matching_rows(&plan.differences.matching));
         }
-        let sheets =
-            Vec::from_iter(claims.iter_pairs().filter(|(row, _)| row.is_matching).filter_map(|(_, it)| it.sheet));
-        scope.sheets.extend(sheets);
+        scope
+            .add_sheets(&claims, claims.iter_pairs().filter(|(row, _)| row.is_matching).filter_map(|(_, it)| it.sheet));
         compare_versions(&mut claims, &scope, &answers.new_lines);
     }
 
-    if scope.sheets.is_empty() {
-        plan.question = plan.question.or(choice.source_question);
+    plan.source = scope.name.label.clone();
+    if plan.source != input.source {
+        plan.messages.add_notice(FIRST_LINE, format!("the file's source is {:?}", plan.source));
     }
-
     find_changed_lines(&mut claims, &scope, answers);
-    let builder = StepBuilder::new(file, name, input.submissions);
-    plan.note =
-        ImportNote { source: builder.create_file_source(), source_kind: choice.new_kind, ..ImportNote::default() };
+    let builder = StepBuilder::new(file, &scope.name, input.submissions);
+    let source_by = scope.rule.filter(|_| scope.rule != claims.history.get_rule(file));
+    plan.note = ImportNote { source: builder.create_file_source(), source_by, ..ImportNote::default() };
     settle_unmatched_entries(&claims, &scope, input, &mut plan);
     settle_changed_rows(&mut claims, &scope, input, &mut plan);
     check_new_rows(&claims, depot, catalog, answers, &mut plan.messages);
@@ -155,24 +155,19 @@ pub fn plan_import(input: PlanInput) -> Plan {
     for step in plan.steps.iter_mut().filter(|step| step.line.is_some() && step.get_date().is_none()) {
         step.source.may_replace = has_correction;
     }
-    let Differences { matching, changed, removed, .. } = &plan.differences;
-    let is_unchanged = plan.steps.is_empty() && [matching, changed, removed].iter().all(|it| it.is_empty());
-    if choice.may_be_equal_sheet && is_unchanged && !claims.rows.is_empty() {
-        plan.question.get_or_insert_with(|| ask_about_equal_sheet(&claims.history, name));
-    }
     plan.messages.sort_by_line();
     plan
 }
 
 fn settle_unmatched_entries(claims: &Claims, scope: &Scope, input: PlanInput, plan: &mut Plan) {
-    let lines = list_unmatched_lines(claims, scope, input.answers.source_kind == Some(SourceKind::Correction));
+    let lines = list_unmatched_lines(claims, scope);
+    let last_sequence = lines.iter().filter_map(|it| it.submission.sequence).max();
     plan.differences.unmatched = describe_entries(&lines, input.catalog);
     match input.answers.unmatched_entries {
         _ if lines.is_empty() => {}
         None => drop(plan.question.get_or_insert_with(|| ask_about_unmatched_entries(&plan.differences.unmatched))),
-        Some(UnmatchedEntries::Keep) => {
-            plan.note.checked_sequence = lines.iter().filter_map(|it| it.submission.sequence).max()
-        }
+        Some(UnmatchedEntries::Keep) => plan.note.checked_sequence = last_sequence,
+        Some(UnmatchedEntries::Final) => plan.note.final_sequence = last_sequence,
         Some(UnmatchedEntries::Stop) => {
             plan.messages.add_error(FIRST_LINE, "reverse the entries of removed or corrected rows, and import again")
         }
@@ -259,14 +254,8 @@ fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, input: Pl
             let advice = format!("--new-lines {} books it again", row.entry.line);
             plan.messages.add_notice(row.entry.line, format!("ignored: the row is {entry}; {advice}"));
         }
-        let has_corrected_cells =
-            input.answers.source_kind == Some(SourceKind::Correction) && row.has_other_cells(booked);
-        let is_recognizable = booked.source.is_some()
-            && !row.is_changed
-            && !has_corrected_cells
-            // Other hosts must learn what this one knows of the lost disk.
-            && !booked.is_known_to_host_only
-            && !(row.is_matching && (row.has_id() || !booked.is_standing()));
+        let is_recognizable =
+            booked.source.is_some() && !row.is_changed && !(row.is_matching && (row.has_id() || !booked.is_standing()));
         if !is_recognizable {
             plan.note.links.push(Link {
                 entry: booked.submission.into(),
@@ -288,15 +277,9 @@ fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, input: Pl
     let replaced_lines = reversed_lines
         .filter(|booked| scope.contains(booked) || booked.source.is_none() && !booked.submission.has_random_id());
     plan.replaced_indexes = replaced_lines.map(|booked| booked.entry_index).collect();
-    let mut parents = FxHashMap::default();
-    let own_sheet = claims.history.sheets_by_version.get(scope.file.hash.as_str());
-    for (version, sheet) in
-        claims.history.sheets_by_version.iter().filter(|(_, it)| scope.sheets.contains(it) && Some(*it) != own_sheet)
-    {
-        parents.entry(sheet).and_modify(|first: &mut &str| *first = (*first).min(version)).or_insert(*version);
-    }
-    plan.note.source.parents = parents.into_values().map(str::to_owned).collect();
-    plan.note.source.parents.sort();
+    let own_sheet = claims.history.get_sheet(&scope.name.hash);
+    plan.note.source.parents =
+        scope.sheets.iter().filter(|it| Some(**it) != own_sheet).map(|it| it.to_string()).collect();
 }
 
 /// Goods may have been issued from a wrong receipt, so its reversal follows the rows, unless one corrects its lot's expiry.
@@ -314,47 +297,4 @@ fn insert_reversals(plan: &mut Plan, builder: &StepBuilder, submissions: &[Submi
         Vec::from_iter(entries.into_iter().filter_map(|it| Some(builder.create_reversal(it.sequence?))))
     };
     plan.steps = [create_steps(first_entries), std::mem::take(&mut plan.steps), create_steps(last_entries)].concat();
-}
-
-impl Plan {
-    /// Returns what the host must keep of the import, given the sequence number of each step that was applied. Unless one of
-    /// `host_notes` is of this file, that includes the rows that another host or an interrupted run has booked from it.
-    pub fn create_host_note(
-        &self,
-        submissions: &[Submission],
-        sequences: &[Option<u64>],
-        host_notes: &[ImportNote],
-    ) -> Option<ImportNote> {
-        let mut note = self.note.clone();
-        let create_link = |id: &str, sequence, source| Link {
-            entry: EntryKey { entry_id: id.to_owned(), sequence },
-            line_index: None,
-            id: id.to_owned(),
-            source,
-            request: None,
-        };
-        let applied_steps =
-            self.steps.iter().zip(sequences).filter(|(step, sequence)| step.line.is_some() && sequence.is_some());
-        note.booked_rows
-            .extend(applied_steps.map(|(step, sequence)| create_link(&step.id, *sequence, step.source.clone())));
-        let has_note = host_notes.iter().any(|other| other.get_version() == note.get_version());
-        for submission in self.kept_rows.iter().filter(|_| !has_note).map(|row| &submissions[row.entry_index]) {
-            let source = submission
-                .source
-                .clone()
-                .filter(|source| source.file == note.source.file && submission.sequence.is_some());
-            note.booked_rows.extend(source.map(|source| create_link(&submission.id, submission.sequence, source)));
-        }
-        // The entries that the import has reversed need no row if the node loses the sources of the reversals.
-        for submission in self
-            .reversed_indexes
-            .iter()
-            .map(|&index| &submissions[index])
-            .filter(|_| sequences.iter().all(Option::is_some))
-        {
-            let line_count = submission.request.lines.as_ref().map_or(1, Vec::len);
-            note.detached.extend((0..line_count).map(|line_index| (submission.into(), line_index)));
-        }
-        note.has_content().then_some(note)
-    }
 }

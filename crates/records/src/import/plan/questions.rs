@@ -1,13 +1,12 @@
 //! The questions about rows that may be booked already, and about entries that have lost their row.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use slotledger_ledger::{Catalog, EntryKind, Question};
 
 use super::{
     claims::{Claims, RowLine},
-    comparison::Scope,
     history::BookedLine,
-    line::Line,
+    sheets::Scope,
     submission::describe_request,
 };
 use crate::import::{answers::create_question, messages::format_list};
@@ -59,7 +58,7 @@ pub(super) fn ask_about_matching_rows(descriptions: &[String]) -> Question {
 pub(super) fn ask_about_changed_rows(descriptions: &[String], has_used_id: bool) -> Question {
     let advice = match has_used_id {
         true => "If they are other events that reuse the ids, give them new ids, or pass --id-prefix.",
-        false => "If the file is a second sheet without ids, pass --source-kind sheet.",
+        false => "If the file is a second sheet, pass --source with an unused name.",
     };
     let text = format!(
         "The file differs from what is booked:{}\nWhich is right? {advice} If only some of the entries are wrong, reverse those \
@@ -74,63 +73,37 @@ pub(super) fn ask_about_changed_rows(descriptions: &[String], has_used_id: bool)
     create_question("changed_rows", text, &answers[..if has_used_id { 2 } else { 3 }])
 }
 
-/// Returns the standing lines without a recorded source that may be removed or corrected rows of the file, the likeliest
-/// first. There are none unless the file matches such a line, or `is_correction`.
-pub(super) fn list_unmatched_lines<'c, 'a>(
-    claims: &'c Claims<'a>,
-    scope: &Scope,
-    is_correction: bool,
-) -> Vec<&'c BookedLine<'a>> {
-    let own_notes = claims.history.notes.iter().filter(|note| note.source.name == scope.name.hash);
-    let checked_sequence = own_notes.filter_map(|note| note.checked_sequence).max();
-    let is_unnamed = |booked: &BookedLine| booked.source.is_none() && booked.submission.has_lost_source();
-    let candidates = claims.iter_free_lines().filter(|booked| {
+/// Returns the standing lines without a recorded source that may be removed or corrected rows of the file, newest first.
+pub(super) fn list_unmatched_lines<'c, 'a>(claims: &'c Claims<'a>, scope: &Scope) -> Vec<&'c BookedLine<'a>> {
+    let checked_sequences = claims
+        .history
+        .notes
+        .iter()
+        .map(|note| note.final_sequence.max(note.checked_sequence.filter(|_| note.source.name == scope.name.hash)));
+    let checked_sequence = checked_sequences.max().flatten();
+    // Releases 0.1.0 and 0.2.0 recorded only the id of a row that has one, as any program does.
+    let has_matching_id = claims.iter_pairs().any(|(row, booked)| booked.source.is_none() && !row.is_matching);
+    let mut lines = Vec::from_iter(claims.iter_free_lines().filter(|booked| {
         booked.is_standing()
             && booked.line.kind != EntryKind::Reverse
             && booked.submission.sequence > checked_sequence
             && booked.source.is_none()
-            && !booked.submission.has_random_id()
+            && (booked.submission.has_lost_source() || has_matching_id && !booked.submission.has_random_id())
             && !scope.contains(booked)
-    });
-    let mut candidates = Vec::from_iter(candidates);
-    // Releases 0.1.0 and 0.2.0 recorded only the id of a row that has one.
-    let id_matches = claims.iter_pairs().filter(|(row, booked)| booked.source.is_none() && !row.is_matching);
-    let mut matches = Vec::from_iter(id_matches.map(|(_, booked)| booked.entry_index));
-    candidates.retain(|booked| !matches.is_empty() || is_unnamed(booked));
-    matches.extend(
-        claims.iter_pairs().filter(|(_, booked)| booked.submission.has_lost_source()).map(|(_, it)| it.entry_index),
-    );
-    let open_rows =
-        claims.rows.iter().filter(|row| row.is_open() && row.line.request.after_sequence.is_none()).map(|row| row.line);
-    let cancelled_rows = scope.file.cancelled_entries.iter().flat_map(|it| Line::split_request(&it.request, it.date));
-    let mut first_dates = FxHashMap::default();
-    for line in open_rows.chain(cancelled_rows) {
-        first_dates.entry(line.subject).and_modify(|date| *date = line.date.min(*date)).or_insert(line.date);
-    }
-    let may_be_edited = |booked: &BookedLine| {
-        let last_date = booked.list_dates().last();
-        is_unnamed(booked) && first_dates.get(&booked.line.subject).is_some_and(|date| *date <= last_date)
-    };
-    matches.extend(candidates.iter().filter(|booked| may_be_edited(booked)).map(|booked| booked.entry_index));
-    matches.sort_unstable();
-    let measure_distance = |booked: &BookedLine| {
-        let position = matches.partition_point(|&index| index < booked.entry_index);
-        matches.iter().skip(position.saturating_sub(1)).take(2).map(|index| index.abs_diff(booked.entry_index)).min()
-    };
-    candidates.retain(|_| is_correction || !matches.is_empty());
-    candidates.sort_by_cached_key(|booked| measure_distance(booked));
-    candidates
+    }));
+    lines.reverse();
+    lines
 }
 
 pub(super) fn ask_about_unmatched_entries(descriptions: &[String]) -> Question {
     let text = format!(
-        "The file matches entries whose source is not recorded, because an earlier release imported them or the node lost its \
-         disk. These entries have no source either, and no row in the file:{}\nWas any of them a row that has since been \
-         removed or corrected?",
+        "These entries have no recorded source, because an earlier release imported them or the node lost its disk:{}\nWas any \
+         of them a row of this file that has since been removed or corrected?",
         format_list(descriptions.iter().cloned())
     );
     let answers = [
-        ("No, they are all right as they are", "keep"),
+        ("No", "keep"),
+        ("No, and no other file will correct them: do not ask again", "final"),
         ("Yes: import nothing, so that I can reverse it first", "stop"),
     ];
     create_question("unmatched_entries", text, &answers)

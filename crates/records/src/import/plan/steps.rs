@@ -7,7 +7,7 @@ use super::{
     claims::RowLine,
     line::Line,
     source::{RowSource, SourceName},
-    submission::{Submission, describe_request},
+    submission::{Submission, describe_request, get_request_date},
 };
 use crate::import::map::identity::{FileIdentity, ImportedEntry};
 
@@ -49,7 +49,7 @@ impl Step {
     /// Returns whether `request` may be of the same row, before or after its ration period ended.
     pub fn may_be_request(&self, request: &EntryRequest) -> bool {
         let [lines, other_lines] = [&self.request, request].map(|request| Line::split_request(request, None));
-        let other_date = request.issued_on.or(request.occurred_on.and_then(|it| it.to_date())).or(request.counted_on);
+        let other_date = get_request_date(request);
         self.get_date().zip(other_date).is_none_or(|(date, other_date)| date == other_date)
             && lines
                 .iter()
@@ -72,13 +72,17 @@ impl<'a> StepBuilder<'a> {
     /// Returns the part of a source that names the file.
     pub fn create_file_source(&self) -> RowSource {
         let (name, label) = (self.name.hash.clone(), Some(self.name.label.clone()));
-        RowSource { file: self.file.hash.clone(), name, label, ..RowSource::default() }
+        RowSource {
+            file: self.file.hash.clone(),
+            name,
+            label,
+            columns: Some(self.file.column_hash.clone()),
+            ..RowSource::default()
+        }
     }
 
     pub fn create_row_source(&self, entry: &ImportedEntry) -> RowSource {
         RowSource {
-            columns: entry.identity.is_derived().then(|| self.file.column_hash.clone()),
-            content: Some(entry.identity.content_hash.clone()),
             row: entry.identity.is_derived().then(|| entry.identity.cell_hash.clone()),
             uuid: entry.identity.uuid_hash.clone(),
             date: entry.date,
@@ -107,15 +111,12 @@ impl<'a> StepBuilder<'a> {
     fn create_row_step(&self, rows: &[&RowLine]) -> Step {
         let entry = rows[0].entry;
         let (mut request, mut source) = (entry.request.clone(), self.create_row_source(entry));
-        let has_cells = rows.iter().any(|row| !std::ptr::eq(row.entry, entry));
-        if has_cells {
-            let hashes =
-                rows.iter().map(|row| (row.entry.identity.content_hash.clone(), row.entry.identity.uuid_hash.clone()));
-            (source.lines, source.content, source.uuid) = (hashes.collect(), None, None);
+        source.has_cells = rows.iter().any(|row| !std::ptr::eq(row.entry, entry));
+        if source.has_cells {
             let kind = if request.kind == EntryKind::Issue { EntryKind::Basket } else { request.kind };
             request = EntryRequest { kind, item: None, quantity: None, lot: None, ..request };
         }
-        if has_cells || request.lines.is_some() {
+        if source.has_cells || request.lines.is_some() {
             request.lines = Some(rows.iter().filter_map(|row| convert_line(&row.line)).collect());
         }
         let row_id = entry.get_submission_id();

@@ -64,11 +64,7 @@ impl Submission {
 
     /// Returns the date of the event, if the entry or its row stated one.
     pub fn get_stated_date(&self) -> Option<Date> {
-        let EntryRequest { issued_on, occurred_on, counted_on, .. } = self.request;
-        issued_on
-            .or(occurred_on.and_then(OccurredOn::to_date))
-            .or(counted_on)
-            .or(self.source.as_ref().and_then(|it| it.date))
+        get_request_date(&self.request).or(self.source.as_ref().and_then(|it| it.date))
     }
 
     /// Returns whether the event took place when the entry was submitted.
@@ -87,6 +83,10 @@ impl Submission {
             describe_request(&self.request, catalog)
         )
     }
+}
+
+pub(super) fn get_request_date(request: &EntryRequest) -> Option<Date> {
+    request.issued_on.or(request.occurred_on.and_then(OccurredOn::to_date)).or(request.counted_on)
 }
 
 /// Returns text such as `issue, 5 kg of rice, card 17`.

@@ -27,7 +27,7 @@ pub(crate) enum CellDisplay {
     /// The cell is a month or has an exponent, which a spreadsheet also makes of a typed code.
     Converted,
     Uncalculated,
-    /// The cell, or a part of its text, is in strikethrough.
+    /// The cell is in strikethrough.
     Struck,
     /// The cell is merged with the one above it on this line.
     Merged(u64),

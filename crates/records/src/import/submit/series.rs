@@ -5,7 +5,7 @@ use slotledger_ledger::{Answer, EntryKind, EntryRequest, Question};
 
 use super::order::{StatedRequest, Timeline, get_default_side};
 use crate::import::{
-    answers::{Answers, CountedAt, RejectedRows, create_question},
+    answers::{Answers, CountedAt, RejectedRows, create_question, join_questions},
     messages::{Messages, format_list},
     plan::{
         planner::{Plan, PlanInput},
@@ -248,17 +248,6 @@ fn ask_for_count_time(counts: &[(&Step, String)], answers: &Answers) -> Question
         (format!("Before any goods moved {day}"), CountedAt::Start),
     ];
     Question::new("counted_at", text, labels.map(create_answer))
-}
-
-/// Returns one question with each combination of the answers to `first` and `second`.
-fn join_questions(first: Question, second: Question) -> Question {
-    let answers = first.answers.iter().flat_map(|left| {
-        second.answers.iter().map(|right| Answer {
-            label: format!("{}. {}", left.label, right.label),
-            fields: left.fields.clone().into_iter().chain(right.fields.clone()).collect(),
-        })
-    });
-    Question::new(&first.code, format!("{}\n{}", first.text, second.text), answers)
 }
 
 fn ask_about_rejections(rejections: Vec<String>) -> Question {
