@@ -113,6 +113,22 @@ export class ClusterNode {
     this.pid = this.#child.pid ?? assert.fail(`cannot start ${program}`);
   }
 
+  /**
+   * Adds to the running time that the stopped node has stored, as if it had run for that much longer.
+   * @param {number} durationMs
+   */
+  async addRunningTime(durationMs) {
+    const script = `
+import sqlite3, sys, zlib
+name = "running_time_ms"
+with sqlite3.connect(sys.argv[1]) as database:
+    (data,) = database.execute("SELECT data FROM variables WHERE name = ?", [name]).fetchone()
+    value = (int.from_bytes(data[:8], "little") + int(sys.argv[2])).to_bytes(8, "little")
+    checksum = zlib.crc32(name.encode() + value).to_bytes(4, "little")
+    database.execute("UPDATE variables SET data = ? WHERE name = ?", [value + checksum, name])`;
+    await promisify(execFile)("python3", ["-c", script, join(this.dataDirectory, "ledger.db"), `${durationMs}`]);
+  }
+
   /** Kills the process that `start` created, if it runs. */
   stopChild() {
     this.#child?.kill("SIGKILL");

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { it } from "node:test";
 import { DAY_MS } from "../../crates/node/console/format.js";
 import {
-  answerQuestion,
   assertVerdict,
   clickButton,
   fillDialog,
@@ -32,7 +31,7 @@ function getDate(dayIndex) {
   return new Date(firstUnixMs + dayIndex * DAY_MS).toISOString().slice(0, 10);
 }
 
-it("meets one question per stocktake and per restart between equal supplies, and ends with the true stock", async (test) => {
+it("meets one question per stocktake and ends with the true stock", async (test) => {
   const page = await openAs(test, "supervisor", "Counter");
   /** @type {Promise<string | undefined>[]} */
   const refusals = [];
@@ -44,11 +43,12 @@ it("meets one question per stocktake and per restart between equal supplies, and
   const store = { rice: 100_000, diesel: 20_000, A1: 0, B2: 0 };
 
   /**
-   * The node is off overnight. Otherwise its running time would show that only seconds have passed.
+   * The node has run for a working day, of which the test took only seconds, and is off overnight.
    * @param {number} dayIndex
    */
   async function startDay(dayIndex) {
     await node.kill();
+    await node.addRunningTime(DAY_MS / 3);
     node.start();
     await node.waitUntilReady();
     await page.clock.setFixedTime(firstUnixMs + dayIndex * DAY_MS);
@@ -74,16 +74,9 @@ it("meets one question per stocktake and per restart between equal supplies, and
     await openPage(page, "Stock");
   }
 
-  /**
-   * @param {boolean} [isRepeated] Whether an equal supply is only seconds of running time old, because the days here are
-   *   that short. Only a person can then tell the night from a jump of every clock.
-   */
-  async function supplyGenerator(isRepeated = false) {
+  async function supplyGenerator() {
     await clickButton(locateRow(page, "Stock", "diesel"), "Supply");
-    await Promise.all([
-      submitDialog(page, { Quantity: "200", Recipient: "generator-1" }),
-      isRepeated && answerQuestion(page, /Was it off for 8 hours/, /^Yes/),
-    ]);
+    await submitDialog(page, { Quantity: "200", Recipient: "generator-1" });
     await page.locator(".card").first().and(page.locator(".go")).getByRole("button", { name: "Handed over" }).click();
     await openPage(page, "Stock");
     store.diesel -= 200;
@@ -128,7 +121,7 @@ it("meets one question per stocktake and per restart between equal supplies, and
   await assertTrueStock();
 
   await startDay(9);
-  await supplyGenerator(true);
+  await supplyGenerator();
   const firstWaybill = await sendTruck([{ item: "rice", quantity: 2000 }]);
   await openPage(page, "Transfers");
   await clickButton(locateRow(page, "Incoming", firstWaybill), "Confirm arrival");
@@ -151,7 +144,7 @@ it("meets one question per stocktake and per restart between equal supplies, and
 
   // One truck is unloaded but not confirmed, and one is still on the road.
   await startDay(30);
-  await supplyGenerator(true);
+  await supplyGenerator();
   const unloadedWaybill = await sendTruck([
     { item: "rice", quantity: 500 },
     { item: "amoxicillin", quantity: 300 },
@@ -179,5 +172,5 @@ it("meets one question per stocktake and per restart between equal supplies, and
   store.diesel += 900;
   await serveHouseholds(1);
   await assertTrueStock();
-  assert.deepEqual(await Promise.all(refusals), ["unbooked_documents", "downtime", "downtime", "unbooked_documents"]);
+  assert.deepEqual(await Promise.all(refusals), ["unbooked_documents", "unbooked_documents"]);
 });

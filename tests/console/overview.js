@@ -45,7 +45,7 @@ function createSupply(item, dayCount, date) {
     uncollected: isRation ? need / 4 : 0,
     next_entitlements: isRation ? (2 * need) / 3 : 0,
     other_use: isRation ? need / 12 : need,
-    stockout_days: 0,
+    requested: 0,
     shortage: Math.max(0, need - stock),
     surplus: Math.max(0, stock - need),
     runs_short_on: stock < need ? addDays(date, dayCount) : null,

@@ -37,6 +37,7 @@ await cluster.commitOperation("set-date", getFutureDate(10));
 await cluster.getNode(3).commitEntry({ kind: "transfer", ...movingLot, counterparty: 2 });
 await cluster.getNode(3).commitEntry({ kind: "transfer", item: "diesel", quantity: 6000, counterparty: 2 });
 await cluster.getNode(3).commitEntry({ kind: "receive", item: "kerosene", quantity: 100_000 });
+await cluster.getNode(3).commitEntry({ kind: "request_stock", lines: [{ item: "kerosene", quantity: 200_000 }] });
 
 describeOnDevices("valley page", 3, ({ openAs }) => {
   it("lists the depots that ran out, the trucks to them, the expiring lots and the old waybill", async (test) => {
@@ -48,19 +49,19 @@ describeOnDevices("valley page", 3, ({ openAs }) => {
     await clickButton(page, "diesel");
     await waitForText(
       page.getByRole("region", { name: "By depot" }).locator("tbody"),
-      /^Depot 1 0 L 0 L Out of stock Depot 2 0 L 6 000 L 600 000 L Estimated from 1 day with stock 594 000 L short, from .* Depot 3 14 000 L 0 L No known need/,
+      /^Depot 1 0 L 0 L Out of stock Depot 2 0 L 6 000 L 54 545 L 48 545 L short, from .* Depot 3 14 000 L 0 L No known need/,
     );
     await waitForText(locateRow(page, "Expiring lots", "SOON"), /^amoxicillin SOON Depot 3 .* 500 dose$/);
     await waitForText(locateRow(page, "Expiring lots", "ROAD"), /Depot 2 in transit on waybill 3-\d+ .* 70 dose$/);
     await waitForText(locateRow(page, "Old waybills", "TRK-07"), /Depot 2 → Depot 3 .* 2 500 kg rice 10 days$/);
   });
 
-  it("leaves the days without stock out of a resupplied depot's rate of issue", async (test) => {
+  it("takes a resupplied depot's rate of issue from all days, and its shortage from its request", async (test) => {
     const page = await openAs(test, "auditor", "Valley");
     await clickButton(page, "kerosene");
     await waitForText(
       locateRow(page, "By depot", "Depot 3"),
-      /100 000 L 300 000 L Estimated from 2 days with stock 200 000 L short/,
+      /100 000 L 54 545 L 200 000 L requested 200 000 L short, from today/,
     );
   });
 

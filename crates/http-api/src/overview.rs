@@ -49,8 +49,7 @@ pub struct ItemSupply {
     pub in_transit: u64,
     /// `in_transit` without expired, recalled and held lots.
     pub usable_in_transit: u64,
-    /// The mean quantity issued on a day, net of reversals. The days on which the depot could not have issued that much,
-    /// and issued nothing, are left out.
+    /// The quantity issued in the observed days, net of reversals, divided by their number.
     pub daily_issue: f64,
     /// What the depot's households may still collect in this period.
     pub uncollected: u64,
@@ -58,11 +57,11 @@ pub struct ItemSupply {
     pub next_entitlements: u64,
     /// The issues within the horizon that are no household's ration, at their recent rate.
     pub other_use: u64,
-    /// The number of observed days that the rate of `other_use` leaves out. The more there are, the less certain it is.
-    pub stockout_days: u16,
-    /// The part of those three needs that the usable stock and transit cannot meet before they expire.
+    /// What the depot has requested and no waybill has filled; 0 in the valley's total.
+    pub requested: u64,
+    /// The part of the three needs that the usable stock and transit cannot meet before they expire, and at least `requested`.
     pub shortage: u64,
-    /// The usable stock that those needs leave over.
+    /// The usable stock that those needs leave over; 0 if the depot has requested the item.
     pub surplus: u64,
     /// The date of the first need that is not met, or today if an item without entitlements has run out; otherwise null.
     pub runs_short_on: Option<Date>,

@@ -9,8 +9,8 @@ use std::{
 use slotledger_crypto::{Digest, LinkKeyEnvelope, NodeIndex, Scheme};
 
 use crate::{
-    Block, BlockError, BlockSalt, Catalog, ClosingStock, Committee, Date, EncodedEntry, Execution, Genesis, Header,
-    Outcome, RULE_VERSION, apply_salt,
+    Block, BlockError, BlockSalt, Catalog, Committee, Date, EncodedEntry, Execution, Genesis, Header, Outcome,
+    RULE_VERSION, apply_salt,
     execution::BlockResult,
     hash_effects,
     rules::{self, Executor},
@@ -234,8 +234,6 @@ impl Ledger {
             sequences,
             movements,
             has_changed_spellings,
-            closing_stock: (state.globals.date > self.date())
-                .then(|| ClosingStock { date: self.date(), parcels: self.iter_usable_parcels().collect() }.into()),
             state,
         }
     }

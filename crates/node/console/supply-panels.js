@@ -14,7 +14,7 @@ import {
   updateText,
 } from "./dom.js";
 import { describeLine } from "./entry-text.js";
-import { formatCount, formatDate, formatDecimal, formatQuantity, getDepotName, getItemName } from "./format.js";
+import { formatDate, formatDecimal, formatQuantity, getDepotName, getItemName } from "./format.js";
 import {
   createBandLegend,
   createSegmentLegend,
@@ -45,13 +45,12 @@ function createSupplyColumns(catalog, getOverview) {
   ];
   /** @param {Supply & {unassigned_need?: number}} supply */
   function renderNeed(supply) {
-    const { item, uncollected, unassigned_need: unassignedNeed = 0, stockout_days: stockoutDays } = supply;
-    const stockedDays = formatCount(getOverview().observed_days - stockoutDays, "day");
+    const { item, uncollected, unassigned_need: unassignedNeed = 0, requested } = supply;
     return [
       formatQuantity(catalog, item, sumNeeds(supply)),
       uncollected > 0 && createNote(`${formatQuantity(catalog, item, uncollected)} uncollected`),
       unassignedNeed > 0 && createNote(`${formatQuantity(catalog, item, unassignedNeed)} without a depot`),
-      stockoutDays > 0 && createNote(`Estimated from ${stockedDays} with stock`),
+      requested > 0 && createNote(`${formatQuantity(catalog, item, requested)} requested`),
     ];
   }
   /** @param {Supply} supply */

@@ -177,7 +177,7 @@
  * @property {number} uncollected
  * @property {number} next_entitlements
  * @property {number} other_use
- * @property {number} stockout_days
+ * @property {number} requested
  * @property {number} shortage
  * @property {number} surplus
  * @property {string | null} runs_short_on

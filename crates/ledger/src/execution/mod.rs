@@ -5,12 +5,10 @@ mod date_reports;
 mod entries;
 mod preview;
 
-use std::sync::Arc;
-
-use slotledger_crypto::{Digest, NodeIndex};
+use slotledger_crypto::Digest;
 
 pub(crate) use self::{blocks::BlockResult, preview::Preview};
-use crate::{BlockSalt, Committee, Date, Header, ItemIndex, Movement, Outcome, state::State};
+use crate::{BlockSalt, Committee, Date, Header, Movement, Outcome, state::State};
 
 /// Everything that follows from one block. [`crate::Ledger::apply`] adopts it.
 #[derive(Clone, Debug)]
@@ -31,38 +29,7 @@ pub struct Execution {
     pub movements: Vec<Movement>,
     /// Whether the block changed or removed the meaning of an item name, a unit or a pack.
     pub has_changed_spellings: bool,
-    /// The stock before the block, if the block has advanced the date.
-    pub closing_stock: Option<Arc<ClosingStock>>,
     pub(crate) state: State,
-}
-
-/// The stock of all depots at the end of a date.
-#[derive(Debug)]
-pub struct ClosingStock {
-    /// The date that has ended.
-    pub date: Date,
-    /// The result of [`Ledger::iter_usable_parcels`](crate::Ledger::iter_usable_parcels).
-    pub parcels: Vec<UsableParcel>,
-}
-
-/// A part of a depot's stock that is not recalled.
-#[derive(Clone, Copy, Debug)]
-pub struct UsableParcel {
-    /// The depot that holds it.
-    pub depot: NodeIndex,
-    /// The item.
-    pub item: ItemIndex,
-    /// The quantity in base units.
-    pub quantity: u64,
-    /// The expiry date, if the item is tracked by lot.
-    pub expires_on: Option<Date>,
-}
-
-impl UsableParcel {
-    /// Returns whether the parcel has not expired by `date`.
-    pub fn is_usable_on(&self, date: Date) -> bool {
-        self.expires_on.is_none_or(|expires_on| date <= expires_on)
-    }
 }
 
 impl Execution {

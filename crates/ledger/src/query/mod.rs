@@ -34,7 +34,7 @@ pub use self::{
 };
 use crate::{
     Date, DepotLimits, DepotWeight, ItemIndex, Ledger, LotCode, Officers, OperationResult, Proposal,
-    RegistrationPolicy, UsableParcel,
+    RegistrationPolicy,
     kinds::LotHolds,
     state::{Parcel, RecalledLots, Shipment, Stock, SuspendedDepot, Waybill, sum_quantities},
 };
@@ -227,24 +227,6 @@ impl Ledger {
     /// Returns `depot`'s lots of `item`, by expiry date.
     pub fn get_item_lots(&self, depot: NodeIndex, item: ItemIndex) -> Vec<LotView> {
         self.describe_lots(depot, item, self.state.get::<Stock>((depot, item)).unwrap_or_default().parcels)
-    }
-
-    /// Iterates over the stock of all depots without the recalled and held lots, by depot and item.
-    pub fn iter_usable_parcels(&self) -> impl Iterator<Item = UsableParcel> {
-        self.state.scan::<Stock>((0, 0)..=(NodeIndex::MAX, ItemIndex::MAX)).flat_map(|((depot, item), stock)| {
-            let recalled_lots = self.get_recalled_lots(item);
-            let holds: LotHolds = self.state.get(depot).unwrap_or_default();
-            let is_usable =
-                move |code: &LotCode| !recalled_lots.contains(code) && holds.find_sequence(item, code).is_none();
-            stock.parcels.into_iter().filter(move |parcel| parcel.lot_code().is_none_or(&is_usable)).map(
-                move |Parcel { lot, quantity }| UsableParcel {
-                    depot,
-                    item,
-                    quantity,
-                    expires_on: lot.map(|lot| lot.expires_on),
-                },
-            )
-        })
     }
 
     /// Returns the recalled lots of `item`.

@@ -21,6 +21,8 @@ pub(crate) struct Planner {
     entitlements: Entitlements,
     /// By receiver and item.
     arrivals: BTreeMap<(NodeIndex, ItemIndex), Arrivals>,
+    /// By depot and item, the quantity of its requests that no waybill has filled.
+    requests: BTreeMap<(NodeIndex, ItemIndex), u64>,
     day_count: u16,
 }
 
@@ -40,7 +42,7 @@ struct Position {
     parcels: Vec<Parcel>,
     demand: Demand,
     daily_issue: f64,
-    stockout_days: u16,
+    requested: u64,
     was_held: bool,
 }
 
@@ -67,7 +69,15 @@ impl Planner {
                 *usable_quantities.entry(date).or_default() += quantity;
             }
         }
-        Self { ledger, issues, entitlements, arrivals, day_count }
+        let mut requests = BTreeMap::<_, u64>::new();
+        for request in ledger.iter_stock_requests(None) {
+            for line in request.lines {
+                let item = ledger.catalog().find_item(&line.item).expect("a request's item is in the catalog");
+                let quantity = requests.entry((request.depot, item)).or_default();
+                *quantity = quantity.saturating_add(line.remaining_quantity);
+            }
+        }
+        Self { ledger, issues, entitlements, arrivals, requests, day_count }
     }
 
     /// Iterates over `depot`'s supply of each item of the catalog.
@@ -126,23 +136,24 @@ impl Planner {
         }
         let entitlement = self.entitlements.get_entitlement(Some(depot), item);
         let is_active = self.ledger.committee().members().contains(depot);
-        let (daily_other_use, stockout_days) = match is_active {
+        let daily_other_use = match is_active {
             true => self.issues.compute_daily_issue(depot, item, entitlement.collected),
-            false => (0.0, 0),
+            false => 0.0,
         };
         Position {
             stock,
             in_transit: arrivals.map_or(0, |arrivals| arrivals.quantity),
             parcels,
             demand: Demand { uncollected: entitlement.uncollected, period_limit: entitlement.limit, daily_other_use },
-            daily_issue: self.issues.compute_daily_issue(depot, item, 0).0,
-            stockout_days,
+            daily_issue: self.issues.compute_daily_issue(depot, item, 0),
+            requested: self.requests.get(&(depot, item)).copied().unwrap_or(0),
             was_held: is_active && self.ledger.has_held_item(depot, item),
         }
     }
 }
 
 impl Position {
+    /// A request may be filled from within the valley, so the sum has none.
     fn add_position(&mut self, other: &Self) {
         self.stock += other.stock;
         self.in_transit = self.in_transit.saturating_add(other.in_transit);
@@ -155,11 +166,11 @@ impl Position {
     }
 
     fn project(self, item: &Item, horizon: &Horizon) -> (ItemSupply, Projection) {
-        let Self { stock, in_transit, parcels, demand, daily_issue, stockout_days, was_held } = self;
+        let Self { stock, in_transit, parcels, demand, daily_issue, requested, was_held } = self;
         let [usable_stock, usable_in_transit] = [false, true].map(|is_in_transit| {
             sum_quantities(parcels.iter().filter(|it| it.is_in_transit == is_in_transit).map(|it| it.quantity))
         });
-        let projection = Projection::compute(parcels, &demand, horizon);
+        let projection = Projection::compute(parcels, &demand, horizon).apply_request(requested, horizon.date);
         // An empty depot issues nothing, so after a long shortage it has no measured use.
         let is_empty = was_held && usable_stock == 0 && usable_in_transit == 0 && demand.period_limit == 0;
         let first_unmet_date = projection.unmet_needs.first().map(|&(date, _)| date);
@@ -173,7 +184,7 @@ impl Position {
             uncollected: demand.uncollected,
             next_entitlements: demand.sum_next_entitlements(horizon),
             other_use: demand.sum_other_use(horizon.day_count),
-            stockout_days,
+            requested,
             shortage: sum_quantities(projection.unmet_needs.iter().map(|&(_, quantity)| quantity)),
             surplus: sum_quantities(projection.spare_parcels.iter().map(|parcel| parcel.quantity)),
             runs_short_on: if is_empty { Some(horizon.date) } else { first_unmet_date },

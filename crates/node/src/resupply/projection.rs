@@ -77,4 +77,13 @@ impl Projection {
         parcels.retain(|parcel| parcel.quantity > 0 && !parcel.is_in_transit);
         Self { unmet_needs, spare_parcels: parcels }
     }
+
+    /// A depot that requests goods states that it lacks them, whatever its issues suggest. It then has nothing to spare, and
+    /// the part of `requested` that no unmet need explains is due on `date`.
+    pub fn apply_request(mut self, requested: u64, date: Date) -> Self {
+        let remainder = self.unmet_needs.iter().fold(requested, |rest, &(_, need)| rest.saturating_sub(need));
+        self.unmet_needs.splice(..0, (remainder > 0).then_some((date, remainder)));
+        self.spare_parcels.retain(|_| requested == 0);
+        self
+    }
 }

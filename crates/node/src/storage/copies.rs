@@ -5,8 +5,7 @@ use rusqlite::{Connection, Params, Statement, ffi};
 use super::error::StorageFault;
 
 /// The tables that stay small enough to compare with their indexes at each start.
-const SMALL_TABLES: [&str; 7] =
-    ["voting_state", "variables", "gaps", "committees", "daily_issues", "issue_dates", "opening_stocks"];
+const SMALL_TABLES: [&str; 6] = ["voting_state", "variables", "gaps", "committees", "daily_issues", "issue_dates"];
 /// The name that a query has in braces, its table, and the two b-trees that it stands for. `None` is the table's own.
 const SOURCES: [(&str, &str, [Option<&str>; 2]); 12] = [
     ("submissions", "submissions", [None, Some("submissions_copy")]),

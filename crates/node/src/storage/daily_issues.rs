@@ -7,13 +7,13 @@ use slotledger_core_api::Commit;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, Entry, ItemIndex, Ledger, Movement, MovementKind, Reverse};
 
-use super::daily_quantities::{DailyTable, DateKey, Quantities, create_date_key};
+use super::daily_quantities::{
+    DateKey, Quantities, add_quantities, create_date_key, select_dates, select_first_date, sum_quantities,
+};
 use super::error::StorageFault;
 use super::gaps::select_gaps;
-use super::opening_stocks::{self, OPENING_STOCKS};
 use super::rows::{decode_value, encode_value, select_variable, store_variable};
 
-const ISSUES: DailyTable = DailyTable("daily_issues");
 /// The variable with the first date whose issues are all in the table. Without it, the table has every issue.
 const FIRST_WHOLE_DATE: &str = "first_whole_issue_date";
 /// The variable with the date of the first block that had an issue. A late issue does not show that an earlier one was observed.
@@ -30,31 +30,21 @@ pub(crate) struct IssueTotals {
     pub day_count: u16,
     /// The net quantity in base units. It is negative if the reversals exceed the issues.
     pub quantities: Quantities,
-    /// The usable stock on each of those dates without an issue, ascending. A stock above the net quantity is left out.
-    idle_stocks: BTreeMap<(NodeIndex, ItemIndex), Vec<i64>>,
 }
 
 impl IssueTotals {
-    /// Returns `depot`'s mean daily issue of `item` beyond `excluded_quantity`, and the number of dates that the mean omits.
-    ///
-    /// A date without an issue shows that there was no demand only if the stock could have met a mean day's.
-    pub fn compute_daily_issue(&self, depot: NodeIndex, item: ItemIndex, excluded_quantity: u64) -> (f64, u16) {
+    /// Returns `depot`'s mean daily issue of `item` beyond `excluded_quantity`. Every observed date counts, because the ledger
+    /// cannot tell a date without demand from one without usable stock.
+    pub fn compute_daily_issue(&self, depot: NodeIndex, item: ItemIndex, excluded_quantity: u64) -> f64 {
         let quantity = self.quantities.get(&(depot, item)).map_or(0, |quantity| 0.max(*quantity) as u64);
-        let quantity = quantity.saturating_sub(excluded_quantity) as f64;
-        let get_mean = |omitted_count: u16| quantity / f64::from((self.day_count - omitted_count).max(1));
-        let stocks = self.idle_stocks.get(&(depot, item)).into_iter().flatten();
-        let omitted_stocks = (0..).zip(stocks).take_while(|&(index, &stock)| (stock as f64) < get_mean(index));
-        let omitted_count = omitted_stocks.count() as u16;
-        (get_mean(omitted_count), omitted_count)
+        quantity.saturating_sub(excluded_quantity) as f64 / f64::from(self.day_count.max(1))
     }
 }
 
-/// Books each issue of `commit` under the date of its handover, and each reversal under the date of its issue. Also records
-/// the opening stocks.
+/// Books each issue of `commit` under the date of its handover, and each reversal under the date of its issue.
 pub(super) fn add_issues(connection: &Connection, commit: &Commit) -> Result<(), StorageFault> {
     let block_date = create_date_key(commit, commit.date);
     follow_date(connection, block_date)?;
-    opening_stocks::add_dates(connection, commit)?;
     let is_issue = |movement: &Movement| matches!(movement.kind, MovementKind::Issue | MovementKind::LateIssue);
     if commit.movements.iter().any(is_issue) && select_variable::<DateKey>(connection, FIRST_ISSUE_DATE)?.is_none() {
         store_variable(connection, FIRST_ISSUE_DATE, &block_date)?;
@@ -86,20 +76,17 @@ pub(super) fn add_issues(connection: &Connection, commit: &Commit) -> Result<(),
                 date
             }
         };
-        if date < block_date {
-            opening_stocks::add_late_movements(connection, date, movements)?;
-        }
         if has_issue {
             let issues = movements.iter().filter(|it| is_issue(it)).map(|it| (it.item, -it.quantity));
             changes.entry((date, depot)).or_default().extend(issues);
         }
     }
-    changes.into_iter().try_for_each(|((date, depot), changes)| ISSUES.add_quantities(connection, date, depot, changes))
+    changes.into_iter().try_for_each(|((date, depot), changes)| add_quantities(connection, date, depot, changes))
 }
 
 /// Forgets all issues. After a gap in the history, an average that included the skipped dates would be too low.
 pub(super) fn delete_issues(connection: &Connection) -> Result<(), StorageFault> {
-    connection.execute_batch("DELETE FROM daily_issues; DELETE FROM issue_dates; DELETE FROM opening_stocks")?;
+    connection.execute_batch("DELETE FROM daily_issues; DELETE FROM issue_dates")?;
     store_variable(connection, FIRST_WHOLE_DATE, &NO_DATE)
 }
 
@@ -115,7 +102,7 @@ pub(super) fn migrate_to_version_5(connection: &Connection, version: u32, ledger
         store_issue_date(connection, depot, 0, last_date)?;
     }
     let is_complete = (version > 1 || ledger.height() == 0) && select_gaps(connection)?.is_empty();
-    let first_whole_date = match ISSUES.select_first_date(connection, 0)? {
+    let first_whole_date = match select_first_date(connection, 0)? {
         date if is_complete => date,
         date => Some(date.map_or(NO_DATE, |date| date + 1)),
     };
@@ -177,37 +164,11 @@ pub(super) fn select_issue_totals(
     };
     let day_count = ledger.date().count_days_since(first_date).min(max_day_count - 1) + 1;
     let mut totals = IssueTotals { day_count, ..Default::default() };
-    let mut daily_issues = vec![Quantities::new(); day_count.into()];
-    for key in ISSUES.select_dates(connection, 0)? {
-        if let Some(issues) = daily_issues.get_mut(usize::from(ledger.date().count_days_since(correct_date(key)))) {
-            ISSUES.sum_quantities(connection, key, issues)?;
-            ISSUES.sum_quantities(connection, key, &mut totals.quantities)?;
+    for key in select_dates(connection)? {
+        if ledger.date().count_days_since(correct_date(key)) < day_count {
+            sum_quantities(connection, key, &mut totals.quantities)?;
         }
     }
-    let stock_keys = OPENING_STOCKS.select_dates(connection, 0)?;
-    let mut closing_stocks = Quantities::new();
-    for parcel in ledger.iter_usable_parcels().filter(|parcel| parcel.is_usable_on(ledger.date())) {
-        *closing_stocks.entry((parcel.depot, parcel.item)).or_default() += parcel.quantity as i64;
-    }
-    for (age_days, issues) in (0..).zip(daily_issues) {
-        let key = stock_keys.iter().find(|&&key| correct_date(key) == ledger.date().subtract_days(age_days));
-        let mut opening_stocks = Quantities::new();
-        key.map_or(Ok(()), |&key| OPENING_STOCKS.sum_quantities(connection, key, &mut opening_stocks))?;
-        for (id, &quantity) in &totals.quantities {
-            let [opening_stock, issue, closing_stock] =
-                [&opening_stocks, &issues, &closing_stocks].map(|it| it.get(id).map_or(0, |&value| value.max(0)));
-            let stock = opening_stock.max(closing_stock);
-            if issue == 0 && stock < quantity {
-                totals.idle_stocks.entry(*id).or_default().push(stock);
-            }
-        }
-        // The earlier dates precede the table, and count as stocked.
-        if key.is_none() {
-            break;
-        }
-        closing_stocks = opening_stocks;
-    }
-    totals.idle_stocks.values_mut().for_each(|stocks| stocks.sort_unstable());
     Ok(totals)
 }
 

@@ -1,4 +1,4 @@
-//! The tables that have a row of item quantities for each date and depot.
+//! The table `daily_issues`, which has a row of item quantities for each date and depot.
 
 use std::collections::BTreeMap;
 
@@ -22,80 +22,59 @@ pub(super) fn create_date_key(commit: &Commit, date: Date) -> DateKey {
     DateKey::from(commit.date_epoch) << u16::BITS | DateKey::from(date.to_epoch_days())
 }
 
-/// A table, by its name.
-#[derive(Clone, Copy)]
-pub(super) struct DailyTable(pub &'static str);
+/// Adds `changes` to the row of `date` and `depot`, which it creates if necessary.
+pub(super) fn add_quantities(
+    connection: &Connection,
+    date: DateKey,
+    depot: NodeIndex,
+    changes: impl IntoIterator<Item = (ItemIndex, i64)>,
+) -> Result<(), StorageFault> {
+    let mut select = connection.prepare_cached("SELECT data FROM daily_issues WHERE date = ?1 AND depot = ?2")?;
+    let data: Option<Vec<u8>> = select.query_map((date, depot), |row| row.get(0))?.next().transpose()?;
+    let mut quantities = data.map(|data| decode_row(date, depot, &data)).transpose()?.unwrap_or_default();
+    for (item, change) in changes {
+        let quantity = quantities.entry(item).or_default();
+        *quantity = quantity.saturating_add(change);
+    }
+    let row = (date, depot, encode_value(&get_row_key(date, depot), &quantities));
+    connection.prepare_cached("REPLACE INTO daily_issues VALUES (?1, ?2, ?3)")?.execute(row)?;
+    Ok(())
+}
 
-impl DailyTable {
-    /// Adds `changes` to the row of `date` and `depot`, which it creates if necessary.
-    pub fn add_quantities(
-        self,
-        connection: &Connection,
-        date: DateKey,
-        depot: NodeIndex,
-        changes: impl IntoIterator<Item = (ItemIndex, i64)>,
-    ) -> Result<(), StorageFault> {
-        let mut select =
-            connection.prepare_cached(&format!("SELECT data FROM {} WHERE date = ?1 AND depot = ?2", self.0))?;
-        let data: Option<Vec<u8>> = select.query_map((date, depot), |row| row.get(0))?.next().transpose()?;
-        let mut quantities = data.map(|data| self.decode_row(date, depot, &data)).transpose()?.unwrap_or_default();
-        for (item, change) in changes {
-            let quantity = quantities.entry(item).or_default();
-            *quantity = quantity.saturating_add(change);
+/// Adds the rows of `date` to `totals`.
+pub(super) fn sum_quantities(
+    connection: &Connection,
+    date: DateKey,
+    totals: &mut Quantities,
+) -> Result<(), StorageFault> {
+    let mut statement = connection.prepare_cached("SELECT depot, data FROM daily_issues WHERE date = ?1")?;
+    for row in statement.query_map([date], |row| row.try_into())? {
+        let (depot, data): (NodeIndex, Vec<u8>) = row?;
+        for (item, quantity) in decode_row(date, depot, &data)? {
+            let total = totals.entry((depot, item)).or_default();
+            *total = total.saturating_add(quantity);
         }
-        let row = (date, depot, encode_value(&get_row_key(date, depot), &quantities));
-        connection.prepare_cached(&format!("REPLACE INTO {} VALUES (?1, ?2, ?3)", self.0))?.execute(row)?;
-        Ok(())
     }
+    Ok(())
+}
 
-    /// Adds the rows of `date` to `totals`.
-    pub fn sum_quantities(
-        self,
-        connection: &Connection,
-        date: DateKey,
-        totals: &mut Quantities,
-    ) -> Result<(), StorageFault> {
-        let mut statement =
-            connection.prepare_cached(&format!("SELECT depot, data FROM {} WHERE date = ?1", self.0))?;
-        for row in statement.query_map([date], |row| row.try_into())? {
-            let (depot, data): (NodeIndex, Vec<u8>) = row?;
-            for (item, quantity) in self.decode_row(date, depot, &data)? {
-                let total = totals.entry((depot, item)).or_default();
-                *total = total.saturating_add(quantity);
-            }
-        }
-        Ok(())
-    }
+/// Returns the lowest key from `min_date` on.
+pub(super) fn select_first_date(connection: &Connection, min_date: DateKey) -> Result<Option<DateKey>, StorageFault> {
+    let mut statement = connection.prepare_cached("SELECT min(date) FROM daily_issues WHERE date >= ?1")?;
+    Ok(statement.query_row([min_date], |row| row.get(0))?)
+}
 
-    /// Returns the lowest key from `min_date` on.
-    pub fn select_first_date(
-        self,
-        connection: &Connection,
-        min_date: DateKey,
-    ) -> Result<Option<DateKey>, StorageFault> {
-        let mut statement = connection.prepare_cached(&format!("SELECT min(date) FROM {} WHERE date >= ?1", self.0))?;
-        Ok(statement.query_row([min_date], |row| row.get(0))?)
+/// Returns the keys in ascending order.
+pub(super) fn select_dates(connection: &Connection) -> Result<Vec<DateKey>, StorageFault> {
+    let mut keys = Vec::new();
+    while let Some(key) = select_first_date(connection, keys.last().map_or(0, |last_key| last_key + 1))? {
+        keys.push(key);
     }
+    Ok(keys)
+}
 
-    /// Returns the keys from `min_date` on, in ascending order.
-    pub fn select_dates(self, connection: &Connection, min_date: DateKey) -> Result<Vec<DateKey>, StorageFault> {
-        let mut keys = Vec::new();
-        while let Some(key) =
-            self.select_first_date(connection, keys.last().map_or(min_date, |last_key| last_key + 1))?
-        {
-            keys.push(key);
-        }
-        Ok(keys)
-    }
-
-    fn decode_row(
-        self,
-        date: DateKey,
-        depot: NodeIndex,
-        data: &[u8],
-    ) -> Result<BTreeMap<ItemIndex, i64>, StorageFault> {
-        decode_value(self.0, &get_row_key(date, depot), data)
-    }
+fn decode_row(date: DateKey, depot: NodeIndex, data: &[u8]) -> Result<BTreeMap<ItemIndex, i64>, StorageFault> {
+    decode_value("daily_issues", &get_row_key(date, depot), data)
 }
 
 fn get_row_key(date: DateKey, depot: NodeIndex) -> Vec<u8> {

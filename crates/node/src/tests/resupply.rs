@@ -61,17 +61,52 @@ fn needs_follow_the_entitlements_and_not_the_pace_of_a_distribution() {
 }
 
 #[test]
-fn remainder_below_a_days_use_does_not_lower_the_rate() {
-    for (remainder, expected_use) in [(0, 150_000), (3, 150_000), (4000, 21_429)] {
+fn stock_that_leaves_at_once_is_no_daily_need() {
+    let transfer = json!({"kind": "transfer", "item": "diesel", "quantity": 19_000, "counterparty": 1});
+    for (requests, expected_use) in
+        [(vec![create_supply("diesel", 20_000)], 20_000), (vec![create_supply("diesel", 1000), transfer], 1000)]
+    {
         let mut depot = Depot::new();
-        depot.append_requests(2, &[create_write_off("diesel", 5000 - remainder), create_supply("diesel", 7500)]);
-        depot.set_day(1);
-        depot.append_requests(2, &[create_supply("diesel", 7500)]);
-        depot.set_day(20);
-        depot.append_requests(2, &[json!({"kind": "receive", "item": "diesel", "quantity": 30_000})]);
+        depot.append_requests(2, &requests);
+        depot.set_day(29);
         let overview = read_overview(&depot, "");
-        assert_eq!(find_supply(&overview["depots"][2]["items"], "diesel")["other_use"], expected_use, "{remainder}");
+        assert_eq!(find_supply(&overview["depots"][2]["items"], "diesel")["other_use"], expected_use);
     }
+}
+
+#[test]
+fn no_remainder_changes_the_rate_and_a_request_states_the_shortage() {
+    for remainder in [0, 3, 4000] {
+        let mut depot = Depot::new();
+        depot.append_requests(2, &[create_write_off("diesel", 5000 - remainder), create_supply("diesel", 15_000)]);
+        depot.set_day(29);
+        let read_diesel = |depot: &Depot| {
+            let overview = read_overview(depot, "");
+            let supply = find_supply(&overview["depots"][2]["items"], "diesel");
+            let transfers = overview["suggested_transfers"].as_array().unwrap().iter();
+            let suggested = transfers.map(|it| it["quantity"].as_u64().unwrap()).sum::<u64>();
+            (list_figures(supply)[2..].to_vec(), suggested, supply["runs_short_on"] == json!(depot.ledger.date()))
+        };
+        depot.append_requests(2, &[json!({"kind": "receive", "item": "diesel", "quantity": 30_000})]);
+        assert_eq!(read_diesel(&depot), (vec![15_000, 0, 15_000 + remainder], 0, false));
+        depot.append_requests(2, &[json!({"kind": "request_stock", "lines": [{"item": "diesel", "quantity": 9000}]})]);
+        assert_eq!(read_diesel(&depot), (vec![15_000, 9000, 0], 9000, true));
+        depot.append_requests(1, &[json!({"kind": "transfer", "item": "diesel", "quantity": 9000, "counterparty": 2})]);
+        assert_eq!(read_diesel(&depot), (vec![15_000, 0, 15_000 + remainder], 0, false));
+    }
+}
+
+#[test]
+fn a_request_for_a_computed_shortage_does_not_double_it() {
+    let mut depot = Depot::new();
+    depot.append_requests(2, &[create_supply("diesel", 15_000)]);
+    depot.set_day(29);
+    depot.append_requests(2, &[json!({"kind": "request_stock", "lines": [{"item": "diesel", "quantity": 10_000}]})]);
+    let overview = read_overview(&depot, "");
+    let supply = find_supply(&overview["depots"][2]["items"], "diesel");
+    assert_eq!((list_figures(supply), &supply["requested"]), ([0, 0, 15_000, 10_000, 0], &json!(10_000)));
+    assert_eq!(supply["runs_short_on"], json!(depot.ledger.date().add_days(11)));
+    assert_eq!(find_supply(&overview["totals"], "diesel")["requested"], 0);
 }
 
 #[test]
