@@ -157,9 +157,10 @@ fn a_recount_applies_once_and_an_equal_count_of_another_month_applies_again() {
     let cluster = TestCluster::start(4);
     let import_file = |file_name: &str, content: &str| {
         cluster.write_file(file_name, content);
-        expect_success(
-            cluster.run_command_line(0, &format!("import {file_name} --has-unbooked-documents false --counted-at end")),
-        );
+        expect_success(cluster.run_command_line(
+            0,
+            &format!("import {file_name} --source-by name --has-unbooked-documents false --counted-at end"),
+        ));
         cluster.get_stock(0, 0, "diesel", 0)
     };
     for id in ["first", "second"] {

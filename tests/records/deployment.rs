@@ -141,7 +141,7 @@ impl Deployment {
 
     pub fn import_file(&self, depot: usize, user: &str, file_name: &str, content: impl AsRef<[u8]>) -> Output {
         self.write_file(file_name, content);
-        self.run_command(depot, user, &format!("import {file_name}"))
+        self.run_command(depot, user, &format!("import {file_name} --source-by name"))
     }
 
     /// Proposes, signs and submits an operation.

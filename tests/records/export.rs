@@ -200,7 +200,10 @@ fn a_restored_node_does_not_book_a_file_again_from_another_machine() {
 
     cluster.write_file("february.csv", "id,kind,item,quantity\ndelivery-2,receive,rice,500\n");
     // The equal lost entry is reversed, so this row cannot be booked already.
-    assert!(expect_success(cluster.run_command_line(0, "import february.csv")).starts_with("1 applied"));
+    assert!(
+        expect_success(cluster.run_command_line(0, "import february.csv --source february --unmatched-entries keep"))
+            .starts_with("1 applied")
+    );
 
     // Only the lost entries tell which of these figures the ledger has shown since the count.
     let output =

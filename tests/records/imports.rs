@@ -131,7 +131,7 @@ fn a_row_that_the_node_or_the_client_would_refuse_stops_the_whole_file() {
     let cluster = TestCluster::start(4);
     let import_file = |file: &str| {
         cluster.write_file("log.csv", file);
-        cluster.run_command_line(0, &format!("import log.csv {BOOKED}"))
+        cluster.run_command_line(0, &format!("import log.csv --source-by name {BOOKED}"))
     };
     let count = json!({"kind": "count", "item": "rice", "quantity": 99_500, "has_unbooked_documents": false});
     cluster.commit_entry(0, "count", &count);
@@ -148,7 +148,7 @@ fn a_row_that_the_node_or_the_client_would_refuse_stops_the_whole_file() {
     let date = cluster.get_client(0).get_status().unwrap().date;
     let (header, row) = ("id,date,kind,item,quantity,household\n", format!("K1,{date},issue,kerosene,5,17\n"));
     cluster.write_file("issues.csv", &format!("{header}{row}"));
-    expect_success(cluster.run_command_line(0, "import issues.csv"));
+    expect_success(cluster.run_command_line(0, "import issues.csv --source-by id"));
     cluster.write_file("issues.csv", &format!("{header}K0,{date},receive,kerosene,9,\n{row}"));
     expect_failure(cluster.run_command_line(1, "import issues.csv --late"), "line 3 was first sent to depot 0");
     assert_eq!(cluster.get_stock(1, 1, "kerosene", 0), 20_000);
@@ -179,7 +179,7 @@ fn one_machine_imports_equal_files_at_two_depots_after_one_answer() {
     let date = cluster.get_client(0).get_status().unwrap().date;
     cluster.write_file("ids.csv", "id,kind,item,quantity\nG1,receive,diesel,40\n");
     cluster.write_file("dated.csv", &format!("date,kind,item,quantity\n{date},receive,rice,60\n"));
-    for command_line in ["import ids.csv", "import dated.csv"] {
+    for command_line in ["import ids.csv", "import dated.csv --source-by date"] {
         expect_success(cluster.run_command_line(0, command_line));
         expect_failure(cluster.run_command_line(1, command_line), "book them here too: --separate-events");
         for (depot, option, expected) in
@@ -208,7 +208,7 @@ fn an_issue_to_a_replaced_card_is_not_made_late() {
     cluster.apply_operation("date", &format!("set-date {}", date.add_days(2)));
     expect_success(cluster.run_command_line(0, &format!("date set {} 12:00", date.add_days(2))));
     cluster.write_file("issues.csv", &format!("date,kind,item,quantity,household\n{date},issue,rice,7,17\n"));
-    let output = cluster.run_command_line(0, "import issues.csv --json --rejected-rows submit");
+    let output = cluster.run_command_line(0, "import issues.csv --source-by date --json --rejected-rows submit");
     let result: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(result["entries"][0]["entry"]["kind"], "issue");
     expect_failure(output, "line 2: rejected");
@@ -242,7 +242,7 @@ fn a_typed_count_takes_no_row_twice_that_was_imported_since_its_reading() {
     };
     let import_rows = |name: &str, file: &str| {
         cluster.write_file(name, file);
-        expect_success(cluster.run_command_line(0, &format!("import {name} --is-counted false")));
+        expect_success(cluster.run_command_line(0, &format!("import {name} --source-by id --is-counted false")));
     };
     // Each count has seen the goods of the rows that are imported between its reading and its booking.
     let unbooked = "--has-unbooked-documents true";
@@ -295,16 +295,16 @@ fn the_sheet_of_a_stocktake_keeps_the_issues_since_it_was_opened() {
 #[test]
 fn unread_columns_of_entries_and_registers_are_asked_about_once() {
     let cluster = TestCluster::start(4);
-    for (file, options) in [
-        ("id,kind,item,quantity,State\nNUMBER,receive,diesel,40,Done\n", "--json"),
-        ("household,size,State\nNUMBER,4,Enrolled\n", "--proposal NUMBER.json"),
+    for (file, rule, options) in [
+        ("id,kind,item,quantity,State\nNUMBER,receive,diesel,40,Done\n", " --source-by id", "--json"),
+        ("household,size,State\nNUMBER,4,Enrolled\n", "", "--proposal NUMBER.json"),
     ] {
         let import_file = |number: &str, answer: &str| {
             cluster.write_file("file.csv", &file.replace("NUMBER", number));
             cluster.run_command_line(0, &format!("import file.csv {}{answer}", options.replace("NUMBER", number)))
         };
         expect_failure(import_file("1", ""), "column \"State\", with");
-        expect_success(import_file("1", " --ignore-other-columns"));
+        expect_success(import_file("1", &format!(" --ignore-other-columns{rule}")));
         expect_success(import_file("2", " --state-dir other-host"));
     }
     assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_080);
@@ -354,7 +354,7 @@ fn a_tally_row_is_compared_with_the_scan_of_another_card_of_its_household() {
         );
     }
     cluster.write_file("tally.csv", &format!("Date: {date}\nhousehold,rice\n901,10\n800,10\n1,10\n"));
-    for command_line in ["import tally.csv --matching-rows skip", "import tally.csv"] {
+    for command_line in ["import tally.csv --source-by date --matching-rows skip", "import tally.csv"] {
         expect_success(cluster.run_command_line(0, command_line));
         assert_eq!(cluster.get_stock(0, 0, "rice", 0), 100_000 - 30);
     }
@@ -373,7 +373,7 @@ fn a_convoy_without_room_for_its_submitter_is_refused_before_any_other_row_is_bo
         let file =
             format!("id,kind,item,qty,to,lot,waybill\nr{reference},receive,rice,5,,,\n{}", String::from_iter(rows));
         cluster.write_file("convoy.csv", &file);
-        let output = cluster.run_command_line(0, "import convoy.csv --matching-rows book");
+        let output = cluster.run_command_line(0, "import convoy.csv --source-by id --matching-rows book");
         let is_booked = cluster.get_client(0).get_entry(&format!("r{reference}"), 0).unwrap().is_some();
         assert_eq!(is_booked, output.status.success(), "{output:?}");
         refusal_count += usize::from(String::from_utf8_lossy(&output.stderr).contains("no room for the submitter"));
@@ -389,7 +389,8 @@ fn a_return_of_a_counted_load_is_asked_about_before_the_first_row_is_booked() {
         let reply = cluster.commit_entry(1, &format!("load-{depot}"), &transfer);
         let stock = cluster.get_stock(depot, depot, "diesel", reply.height.unwrap());
         let count = format!("count-{depot},count,diesel,{},opening,\n", stock + 500);
-        let (header, options) = ("id,kind,item,qty,reason_code,waybill\n", "--has-unbooked-documents true");
+        let (header, options) =
+            ("id,kind,item,qty,reason_code,waybill\n", "--source-by id --has-unbooked-documents true");
         if !has_count_row {
             cluster.write_file("count.csv", &format!("{header}{count}"));
             expect_success(cluster.run_command_line(depot, &format!("import count.csv {options}")));

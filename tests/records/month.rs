@@ -114,7 +114,11 @@ fn receive_and_distribute(valley: &Deployment, depot: usize) {
     });
     valley
         .write_file(&format!("{depot}/counter.csv"), format!("id,card,item,quantity\n{}", baskets.collect::<String>()));
-    expect_success(valley.run_command(depot, CLERK, &format!("import {depot}/counter.csv --kind basket")));
+    expect_success(valley.run_command(
+        depot,
+        CLERK,
+        &format!("import {depot}/counter.csv --kind basket --source-by id"),
+    ));
 }
 
 fn serve_a_visitor_and_a_wrong_card(valley: &Deployment) {
@@ -135,7 +139,7 @@ fn send_a_convoy(valley: &Deployment) {
     let arrival = "kind,Waybill No,item,quantity,Batch No,loss reason\nconfirm,WB-77,rice,9 bags,,damaged\n\
                    confirm,WB-77,oil,3 tins,,\nconfirm,WB-77,AMOX-250,400,AMX2501A,\nconfirm,WB-77,AMOX-250,100,AMX2409C,\n";
     valley.write_file("arrival.csv", arrival);
-    let result = expect_success(valley.run_command(2, SUPERVISOR, "import arrival.csv --json"));
+    let result = expect_success(valley.run_command(2, SUPERVISOR, "import arrival.csv --source-by name --json"));
     let number = &serde_json::from_str::<serde_json::Value>(&result).unwrap()["entries"][0]["entry"]["waybill"];
     let number = valley.submit_entry(2, SUPERVISOR, &format!("return --counterparty Lakeside --waybill {number}"));
     valley.submit_entry(0, CLERK, &format!("confirm oil 2 tins --counterparty Hilltop --waybill {number}"));
@@ -180,7 +184,11 @@ fn count_on_a_sheet(valley: &Deployment) {
     valley.submit_entry(3, CLERK, &format!("issue rice {ration} kg --household {}", get_card(STOCKTAKE_HOUSEHOLD)));
     let sheet = Vec::from_iter(rows.iter().map(|row| row.join(","))).join("\n");
     expect_failure(valley.import_file(3, SUPERVISOR, "count.csv", sheet), "--has-unbooked-documents true");
-    expect_success(valley.run_command(3, SUPERVISOR, "import count.csv --has-unbooked-documents true"));
+    expect_success(valley.run_command(
+        3,
+        SUPERVISOR,
+        "import count.csv --source-by name --has-unbooked-documents true",
+    ));
 }
 
 /// A program at Mill Road counts everything, and finds no difference. Only its first request meets a question.

@@ -82,7 +82,7 @@ impl Story {
         );
         let reply = expect_applied(self.cluster.commit_entry(0, "first-issue", &create_issue(18, 10)));
         assert!(
-            expect_success(self.cluster.run_command_line(0, "import opening.csv"))
+            expect_success(self.cluster.run_command_line(0, "import opening.csv --source-by name"))
                 .starts_with("0 applied, 2 imported earlier")
         );
         assert_eq!(self.get_rice_stock(0, &reply), 990);
@@ -210,7 +210,8 @@ impl Story {
         self.cluster
             .write_file("count.csv", "id,kind,item,quantity,reason_code\nclosing,count,rice,675,scooping loss\n");
         expect_success(
-            self.cluster.run_command_line(0, "import count.csv --has-unbooked-documents false --counted-at end"),
+            self.cluster
+                .run_command_line(0, "import count.csv --source-by id --has-unbooked-documents false --counted-at end"),
         );
         expect_success(self.cluster.run_command_line(0, "export archive ledger.archive"));
         let receipt = expect_success(self.cluster.run_command_line(0, "export receipt --id next-period"));

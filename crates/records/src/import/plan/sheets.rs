@@ -121,7 +121,7 @@ pub(super) fn ask_for_source(claims: &Claims, file: &FileIdentity, given_name: &
         let text = format!("Only this file: It is a version of the one with {}", booked.submission.describe(catalog));
         answers.push(Answer::new(text, json!({"source": label})));
     }
-    let text = "Is this file a new sheet, or a version of an earlier one? A file that breaks a rule for all files, or corrects \
-                one with other columns, needs --source NAME.";
+    let text = "Is this file a new sheet, or a version of an earlier one? Choose a rule for all files only if this one corrects \
+                no file with other columns. Later, pass --source NAME for any file that breaks the rule.";
     Question::new("source", text, answers)
 }
