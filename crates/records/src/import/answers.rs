@@ -138,8 +138,6 @@ pub enum UnmatchedEntries {
     Keep,
     /// No file will correct any of them: do not ask again
     Final,
-    /// Import nothing, so that some can be reversed first
-    Stop,
 }
 
 /// What to do if the ledger would reject some rows.
@@ -148,8 +146,6 @@ pub enum UnmatchedEntries {
 pub enum RejectedRows {
     /// Book the other rows, and record these as rejected
     Submit,
-    /// Import nothing
-    Stop,
 }
 
 /// The time of a count on its day.
@@ -187,9 +183,10 @@ impl From<CountedAt> for String {
     }
 }
 
-/// Returns the question whose answers, each a label and a value, set the option `code`.
+/// Returns the question whose answers, each a label and a value, set the option `code`. An empty value cancels the import.
 pub(crate) fn create_question(code: &str, text: String, answers: &[(&str, &str)]) -> Question {
-    Question::new(code, text, answers.iter().map(|&(label, value)| Answer::new(label, json!({code: value}))))
+    let create_fields = |value: &str| if value.is_empty() { json!({}) } else { json!({code: value}) };
+    Question::new(code, text, answers.iter().map(|&(label, value)| Answer::new(label, create_fields(value))))
 }
 
 /// Returns one question with each combination of the answers to `first` and `second`. An answer without fields stays alone.

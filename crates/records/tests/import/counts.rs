@@ -167,6 +167,16 @@ fn a_correction_of_a_counted_row_leaves_the_stock_as_counted() {
 }
 
 #[test]
+fn a_correction_of_a_counted_basket_leaves_the_stock_of_its_new_item_as_counted() {
+    let (mut node, build) = (Node::new(), |cells| format!("id,card,rice,diesel\na,17,{cells}\n"));
+    node.import_file(&build("0,1"), "").unwrap();
+    node.type_entry(json!({"kind": "count", "item": "rice", "quantity": 99_995, "has_unbooked_documents": false}));
+    count_diesel(&mut node, -2, false);
+    node.import_file(&build("5,2"), "--changed-rows reverse --is-counted true").unwrap();
+    assert_eq!([node.get_change("rice"), node.get_change("diesel")], [-5, -2]);
+}
+
+#[test]
 fn of_two_equal_rows_around_a_count_the_user_reverses_the_wrong_one() {
     let (mut node, row) = (Node::with_file("kind,item,qty\nreceive,diesel,50\n"), "receive,diesel,50\n");
     count_diesel(&mut node, 0, false);

@@ -29,8 +29,8 @@ fn a_file_of_an_earlier_release_books_nothing_again_and_a_removed_row_is_noticed
     for record in records {
         let (node, file) = (replay_import(&record), record["file"].as_str().unwrap());
         // No row derives these ids again.
-        let has_derived_id = record["entries"][0]["id"].as_str().unwrap().starts_with("import-")
-            || record["release"] == "0.2.0" && (record["name"] == "offset" || record["name"] == "title");
+        let (first_id, has_source) = (record["entries"][0]["id"].as_str().unwrap(), record["release"] == "0.3.0");
+        let has_derived_id = !has_source && (first_id.starts_with("import-") || first_id.starts_with("row-"));
         if has_derived_id {
             node.clone().assert_asked(file, "", "matching_rows", "may be entry ");
         }

@@ -215,7 +215,6 @@ fn a_reference_may_name_a_second_load() {
 fn a_tally_row_is_booked_whole_or_not_at_all_and_only_after_a_question() {
     let (mut node, file) = (Node::new(), "card,Rice (kg),Kerosene (l)\n17,5,11\n18,5,2\n");
     node.assert_asked(file, "", "rejected_rows", "line 2: ");
-    node.assert_refused(file, "--rejected-rows stop", "line 2: ");
     assert_eq!(node.import_file(file, "--rejected-rows submit").unwrap().steps.len(), 2);
     assert_eq!([node.get_change("rice"), node.get_change("kerosene")], [-5, -2]);
     node.assert_booked(file, "", &[]);

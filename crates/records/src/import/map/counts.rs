@@ -4,10 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use slotledger_ledger::{EntryKind, EntryRequest, Item, LotCode, Quantity};
 
-use super::{
-    header::Header,
-    identity::{ImportedEntry, merge_ids},
-};
+use super::{header::Header, identity::ImportedEntry};
 use crate::import::{
     messages::Messages,
     read::words::{is_among, split_words},
@@ -23,9 +20,6 @@ pub(super) fn merge_counts(
     header: &Header,
     messages: &mut Messages,
 ) -> Vec<ImportedEntry> {
-    if entries.iter().all(|entry| entry.request.kind != EntryKind::Count) {
-        return entries;
-    }
     if header.is_openboxes {
         check_omitted_lots(&entries, header, messages);
     }
@@ -67,14 +61,13 @@ pub(super) fn merge_counts(
 /// Adds an error for each of `groups` of counts that lacks a bin which the file names for its goods in the count before
 /// it or in a cancelled one. It would set that bin to 0.
 fn check_omitted_bins(groups: &[Vec<ImportedEntry>], cancelled_entries: &[ImportedEntry], messages: &mut Messages) {
-    let is_count = |entry: &&ImportedEntry| entry.request.kind == EntryKind::Count;
     // By goods and bin, the last count of that bin so far, unless it found the bin empty.
     let mut bins_by_goods = HashMap::<_, BTreeMap<_, &ImportedEntry>>::new();
     let get_goods = |entry: &ImportedEntry| (entry.request.item.clone(), entry.request.lot.clone());
-    for entry in cancelled_entries.iter().filter(is_count).filter(|entry| entry.bin.is_some()) {
+    for entry in cancelled_entries.iter().filter(|entry| entry.is_count() && entry.bin.is_some()) {
         bins_by_goods.entry(get_goods(entry)).or_default().insert(&entry.bin, entry);
     }
-    for group in groups.iter().filter(|group| is_count(&&group[0])) {
+    for group in groups.iter().filter(|group| group[0].is_count()) {
         if group.iter().all(|entry| entry.bin.is_none() || entry.request.quantity.is_none()) {
             continue;
         }
@@ -90,12 +83,12 @@ fn check_omitted_bins(groups: &[Vec<ImportedEntry>], cancelled_entries: &[Import
             );
             messages.add_error(group[0].line, message);
         }
-        *bins = group.iter().filter(|entry| is_stocked(entry)).map(|entry| (&entry.bin, entry)).collect();
+        *bins = group.iter().filter(|entry| is_stocked(&entry.request)).map(|entry| (&entry.bin, entry)).collect();
     }
 }
 
-fn is_stocked(entry: &ImportedEntry) -> bool {
-    match &entry.request.quantity {
+pub(super) fn is_stocked(count: &EntryRequest) -> bool {
+    match &count.quantity {
         Some(Quantity::Text(text)) => !text.starts_with("0 "),
         quantity => *quantity != Some(0.into()),
     }
@@ -114,11 +107,7 @@ fn merge_group(mut group: Vec<ImportedEntry>, header: &Header, messages: &mut Me
         messages.add_error(blank_entry.line, message);
         return None;
     }
-    let list_bins = |has_stock: bool| {
-        let counts = group.iter().filter(|entry| is_stocked(entry) == has_stock);
-        Vec::from_iter(counts.flat_map(|entry| entry.bin_hashes.iter().copied()))
-    };
-    (group[0].bin_hashes, group[0].empty_bin_hashes) = (list_bins(true), list_bins(false));
+    group[0].bins = group.iter().flat_map(|entry| entry.bins.clone()).collect();
     if group.len() == 1 {
         return group.pop();
     }
@@ -138,7 +127,6 @@ fn merge_group(mut group: Vec<ImportedEntry>, header: &Header, messages: &mut Me
         let message = "the row names no single bin and equals the sum of the others; remove it, or name its bin";
         messages.add_error(entry.line, message);
     }
-    (group[0].id, group[0].identity) = merge_ids(&group);
     group.into_iter().reduce(|mut sum, part| {
         let result = add_part(&mut sum, &part, header);
         messages.record_result(part.line, result);

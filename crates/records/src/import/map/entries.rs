@@ -14,10 +14,7 @@ use super::{
     row_parser::RowParser,
     table::Table,
 };
-use crate::import::{
-    messages::Messages,
-    read::{row::Row, words::hash_bytes},
-};
+use crate::import::{messages::Messages, read::row::Row};
 
 const MAX_ID_BYTES: usize = 128;
 
@@ -142,10 +139,6 @@ fn read_cancelled_rows(table: &Table, file: &mut FileIdentity) {
         let mut entries =
             [row, &zeroed_row].into_iter().find_map(|row| parser.parse_row(row, messages).ok()).unwrap_or_default();
         file.row_ids.extend(id_assigner.assign_ids(row, &mut entries).unwrap_or_default().id);
-        for entry in &mut entries {
-            // An invalid entry is compared as it is.
-            let _ = validate_request(&mut entry.request, header.options.catalog.as_ref());
-        }
         file.cancelled_entries.extend(entries);
     }
 }
@@ -211,8 +204,6 @@ fn append_line(first_entry: &mut ImportedEntry, mut entry: ImportedEntry) -> Res
     match take_lines(&mut request).zip(take_lines(&mut entry.request)) {
         Some((lines, new_lines)) if has_lines && request == entry.request && has_same_date => {
             first_entry.request = EntryRequest { lines: Some([lines, new_lines].concat()), ..request };
-            let content_hash = &mut first_entry.identity.content_hash;
-            *content_hash = hash_bytes(format!("{content_hash}{}", entry.identity.content_hash).as_bytes());
             Ok(())
         }
         _ => Err(format!("id {:?} is already used on line {}", entry.id, first_entry.line)),

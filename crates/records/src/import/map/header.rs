@@ -7,21 +7,19 @@ use slotledger_ledger::{AfterSequence, AfterSequenceError, Card, EntryKind};
 use strum::EnumCount;
 
 use super::{
-    columns::{Column, OVERRIDE_RANK, Rank},
+    columns::{Column, OVERRIDE_RANK, Rank, is_harmless},
     options::ImportOptions,
     units::{is_dash, is_unit, normalize_unit, split_unit},
 };
 use crate::import::{
     messages::{ImportError, MAX_HEADER_ROW},
     read::{
-        number::{DecimalMark, GroupedCards, may_be_rounded, parse_integer, split_quantity},
+        number::{DecimalMark, GroupedCards, may_be_rounded, parse_integer},
         row::{CellDisplay, Row, is_formula_error, is_hashtag},
-        words::{hash_bytes, is_among, normalize_key, parse_kind, split_words},
+        words::{hash_bytes, normalize_key, parse_kind, split_words},
     },
 };
 
-/// Words in the names of numeric columns that hold no goods.
-const NON_ITEM_WORDS: &str = "no nr n sn number row line serial page sheet phone tel mobile age time date";
 /// The most cells of one row that are examined as names.
 const MAX_COLUMN_COUNT: usize = 4096;
 
@@ -181,24 +179,13 @@ impl<'a> Header<'a> {
         if self.item_columns().next().is_some() { Some(Layout::Tally) } else { is_register.then_some(Layout::Register) }
     }
 
-    /// Returns whether the column at `cell_index` looks like the quantities of an item in `rows`.
+    /// Returns whether the column at `cell_index` has a name and numbers in `rows`. Only a catalog can tell if it is an item.
     fn holds_quantities(&self, cell_index: usize, rows: &[Row]) -> bool {
-        let cell = &self.cells[cell_index];
-        let words = split_words(&cell.stem);
+        let name = &self.cells[cell_index].name;
         let is_quantity = |value: &str| is_numeric(value) && !value.contains(['-', '/', ':']);
-        let is_bare_quantity = |value: &str| {
-            split_quantity(value, Some(DecimalMark::Point))
-                .is_ok_and(|(_, unit)| unit.is_none_or(|unit| is_unit(unit, self.options.catalog.as_ref())))
-        };
-        let has_values = || {
-            let mut values = rows.iter().filter_map(|row| row.get_value(cell_index)).filter(|value| !is_dash(value));
-            values.next().is_some_and(is_quantity) || values.any(is_bare_quantity)
-        };
-        let has_unit = cell.unit.as_ref().is_some_and(|unit| is_unit(unit, self.options.catalog.as_ref()));
-        // A name that is merged over two columns, such as those for kg and for bags, stands in the first.
-        let is_unnamed = words.is_empty() && !has_unit;
-        !(is_unnamed || cell.name.starts_with('_') || words.iter().any(|word| is_among(word, NON_ITEM_WORDS)))
-            && (has_unit || has_values())
+        !name.is_empty()
+            && !is_harmless(name, true)
+            && rows.iter().filter_map(|row| row.get_value(cell_index)).any(is_quantity)
     }
 
     /// Fails if two cells have the same meaning, or if an override names no cell.

@@ -3,13 +3,12 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use serde::Serialize;
-use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, Quantity};
+use slotledger_ledger::{Date, EntryKind, EntryRequest};
 
 use super::{
     columns::Column,
     header::{Header, HeaderCell, Layout, Role},
     table::Table,
-    units::normalize_unit,
 };
 use crate::import::read::{
     date::TimeOfDay,
@@ -19,8 +18,6 @@ use crate::import::read::{
 
 pub(crate) const KOBO_ID_PREFIX: &str = "kobo/";
 const KOBO_UUID_PREFIX: &str = "uuid:";
-/// Stands for the date in the id of a row that has none.
-const NO_DATE: &str = "undated";
 
 /// An entry that was read from a file. It serializes as the body of `POST /v1/entries`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -42,12 +39,9 @@ pub struct ImportedEntry {
     /// The place of counted goods in the depot.
     #[serde(skip)]
     pub(crate) bin: Option<String>,
-    /// The hashes of the bins in which a count found goods.
+    /// The hash of each bin that a count names, and whether it found goods there.
     #[serde(skip)]
-    pub(crate) bin_hashes: Vec<u16>,
-    /// The hashes of the bins that a count found empty.
-    #[serde(skip)]
-    pub(crate) empty_bin_hashes: Vec<u16>,
+    pub(crate) bins: Vec<(u16, bool)>,
     /// The error for a row whose waybill the node does not list. It counts only if the row is not booked yet.
     #[serde(skip)]
     pub(crate) waybill_error: Option<String>,
@@ -58,12 +52,10 @@ pub struct ImportedEntry {
 /// What identifies an entry beside its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Identity {
-    /// If the id is derived from the content, as `row-HASH/DATE/OCCURRENCE`: the hash of the file, which is appended.
+    /// If the id is derived from the content, as `row-HASH/OCCURRENCE`: the hash of the file, which is appended.
     pub file_hash: Option<String>,
     /// Whether the id is the reference of a waybill, because the file has no ids.
     pub is_reference: bool,
-    /// The hash of the row's fields.
-    pub content_hash: String,
     /// The hash of the entry's first row, with the cells that are not read.
     pub cell_hash: String,
     /// The hash of the row's KoboToolbox UUID.
@@ -115,21 +107,6 @@ impl FileIdentity {
 }
 
 impl ImportedEntry {
-    pub(crate) fn new(line: u64, request: EntryRequest, date: Option<Date>, bin: Option<String>) -> Self {
-        Self {
-            line,
-            id: String::new(),
-            request,
-            date,
-            time: None,
-            bin,
-            bin_hashes: Vec::new(),
-            empty_bin_hashes: Vec::new(),
-            waybill_error: None,
-            identity: Identity::default(),
-        }
-    }
-
     pub(crate) fn is_count(&self) -> bool {
         self.request.kind == EntryKind::Count
     }
@@ -169,26 +146,22 @@ impl<'a> IdAssigner<'a> {
             let ids = row_ids.id.iter_mut().chain(&mut row_ids.uuid).chain(&mut reference_id);
             ids.for_each(|id| *id = format!("{prefix}/{id}"));
         }
-        let content_hashes = Vec::from_iter(entries.iter().map(|entry| self.hash_content(&entry.request)));
-        let cell_hash = entries.first().map(|entry| self.hash_cells(row, entry, &content_hashes)).unwrap_or_default();
-        for (entry, content_hash) in entries.iter_mut().zip(content_hashes) {
+        let cell_hash = self.hash_cells(row, entries);
+        for entry in entries {
             let item = entry.request.item.as_ref().filter(|_| self.header.layout == Layout::Tally);
             let id = row_ids.id.as_ref().or(reference_id.as_ref());
             let id = id.map(|id| item.map_or_else(|| id.clone(), |item| format!("{id}/{item}")));
             let id = id.or_else(|| format_stocktake_id(&entry.request));
-            let identity = Identity {
+            entry.identity = Identity {
                 file_hash: id.is_none().then(|| self.file_hash.clone()),
                 is_reference: reference_id.is_some(),
                 uuid_hash: row_ids.uuid.as_ref().map(|uuid| hash_bytes(uuid.as_bytes())),
                 cell_hash: cell_hash.clone(),
-                content_hash,
             };
             entry.id = id.unwrap_or_else(|| {
-                let date = entry.date.map_or(NO_DATE.to_owned(), |date| date.to_string());
-                let stem = format_content_prefix(&identity.content_hash) + &date;
+                let stem = format!("row-{}", hash_fields(entry));
                 format!("{stem}/{}", self.count_occurrence(&stem))
             });
-            entry.identity = identity;
         }
         Ok(row_ids)
     }
@@ -216,46 +189,16 @@ impl<'a> IdAssigner<'a> {
         Ok(RowIds { id: (id_column == Column::Id).then(|| text.to_owned()).or(number_id).or(uuid.clone()), uuid })
     }
 
-    /// The hash covers the fields as the file gives them, so it does not depend on pack sizes or on the ledger's date.
-    /// It omits the fields that a later version of the file may add.
-    fn hash_content(&self, request: &EntryRequest) -> String {
-        let kind = if request.kind == EntryKind::LateIssue { EntryKind::Issue } else { request.kind };
-        let mut request = EntryRequest {
-            kind,
-            issued_on: None,
-            lot: None,
-            expires_on: None,
-            loss_reason: None,
-            reason_code: None,
-            book_quantity: None,
-            ..request.clone()
-        };
-        let item = request.item.as_deref().and_then(|code| self.header.options.find_item(code));
-        if let Some(quantity) = &mut request.quantity
-            && let Quantity::Text(text) = &*quantity
-        {
-            let (number, unit) = text.split_once(' ').unwrap_or((text, ""));
-            let item_without_packs = item.map(|item| Item { packs: Default::default(), ..item.clone() });
-            let base_units = item_without_packs.and_then(|item| quantity.to_base_units(&item).ok());
-            *quantity =
-                base_units.map_or_else(|| Quantity::Text(format!("{number} {}", normalize_unit(unit))), Into::into);
-        }
-        hash_bytes(&serde_json::to_vec(&request).expect("a request is representable in JSON"))
-    }
-
     /// The hash does not depend on the order of the columns, or on the spelling of a field.
-    fn hash_cells(&self, row: &Row, entry: &ImportedEntry, content_hashes: &[String]) -> String {
-        use Column::{Bin, Destination, Lot, Origin, Time, Waybill};
+    fn hash_cells(&self, row: &Row, entries: &[ImportedEntry]) -> String {
+        use Column::{Bin, Destination, Lot, Origin, Waybill};
         let is_included = |cell: &HeaderCell| {
-            !cell.is_read()
-                || matches!(cell.role, Role::Field(Bin | Destination | Lot | Origin | Waybill, _))
-                || entry.time.is_none() && matches!(cell.role, Role::Field(Time, _))
+            !cell.is_read() || matches!(cell.role, Role::Field(Bin | Destination | Lot | Origin | Waybill, _))
         };
         let cells = row.values().filter(|(index, _)| self.header.cells.get(*index).is_some_and(is_included));
-        let keys = BTreeSet::from_iter(cells.map(|(_, value)| normalize_key(value)));
-        let date = entry.date.filter(|_| self.header.contains(Column::Date));
-        let content = (BTreeSet::from_iter(content_hashes), date, entry.time, keys);
-        hash_bytes(&serde_json::to_vec(&content).expect("a row is representable in JSON"))
+        let keys =
+            BTreeSet::from_iter(cells.map(|(_, value)| normalize_key(value)).chain(entries.iter().map(hash_fields)));
+        hash_bytes(Vec::from_iter(keys).join(",").as_bytes())
     }
 
     fn count_occurrence(&mut self, key: &str) -> u32 {
@@ -263,23 +206,16 @@ impl<'a> IdAssigner<'a> {
     }
 }
 
-/// Returns the id and the identity of the sum of `parts`. They do not depend on the order of the parts.
-pub(super) fn merge_ids(parts: &[ImportedEntry]) -> (String, Identity) {
-    let mut parts = Vec::from_iter(parts);
-    parts.sort_by_key(|part| &part.id);
-    let prefixes: String = parts.iter().map(|part| format_content_prefix(&part.identity.content_hash)).collect();
-    let identity = Identity { content_hash: hash_bytes(prefixes.as_bytes()), ..parts[0].identity.clone() };
-    (parts[0].id.replacen(&parts[0].identity.content_hash, &identity.content_hash, 1), identity)
+/// The hash omits the kind, because an issue becomes a late one when its ration period ends.
+fn hash_fields(ImportedEntry { request: it, date, time, .. }: &ImportedEntry) -> String {
+    let fields = (&it.item, &it.quantity, it.household, &it.recipient, it.counterparty, date, time);
+    hash_bytes(&serde_json::to_vec(&fields).expect("the fields are representable in JSON"))
 }
 
 /// A stocktake has one count of each item and lot.
 fn format_stocktake_id(EntryRequest { after_sequence, item, lot, .. }: &EntryRequest) -> Option<String> {
     let lot_suffix = lot.as_ref().map(|lot| format!("/{lot}")).unwrap_or_default();
     Some(format!("stocktake-{}/{}{lot_suffix}", (*after_sequence)?, item.as_ref()?))
-}
-
-fn format_content_prefix(content_hash: &str) -> String {
-    format!("row-{content_hash}/")
 }
 
 /// Returns the first UUID of a KoboToolbox submission, or else its current one.

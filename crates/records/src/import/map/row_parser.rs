@@ -6,12 +6,12 @@ use strum::VariantArray;
 
 use super::{
     columns::Column,
+    counts::is_stocked,
     header::{Header, Layout, find_labelled_value},
-    identity::ImportedEntry,
+    identity::{Identity, ImportedEntry},
     options::ImportOptions,
     table::Table,
     units::{build_quantity, has_small_base_unit, is_base_unit, is_dash, is_item_unit, normalize_unit},
-    waybills::WaybillParser,
 };
 use crate::import::{
     messages::Messages,
@@ -19,7 +19,7 @@ use crate::import::{
         date::{DateOrder, TimeOfDay, find_date_order, parse_date, parse_expiry, parse_time_of_day, parse_timestamp},
         number::split_quantity,
         row::Row,
-        words::{normalize_key, parse_keyword, parse_kind},
+        words::{has_waybill, normalize_key, parse_keyword, parse_kind},
     },
 };
 
@@ -119,8 +119,8 @@ impl<'a> RowParser<'a> {
         };
         let date_text = header.get_cell(row, Column::Date).filter(|_| self.has_date_column(kind));
         let date = self.parse_event_date(row, &request, messages)?;
-        let waybill_error = WaybillParser { header }.parse_waybill(row, &mut request, date)?;
-        if !matches!(kind, EntryKind::Transfer | EntryKind::Confirm | EntryKind::Return) {
+        let waybill_error = header.parse_waybill(row, &mut request, date)?;
+        if !has_waybill(kind) {
             self.ignore_cell(row, Column::Waybill, &format!("kind {kind} has none"), messages);
         }
         check_book_unit(&request, item)?;
@@ -135,14 +135,10 @@ impl<'a> RowParser<'a> {
         }
         self.check_numeric_lot(&request)?;
         self.apply_date(&mut request, date, item)?;
-        Ok(ImportedEntry {
-            time: self.read_time(row, kind, date_text),
-            bin_hashes: Vec::from_iter(
-                header.get_cell(row, Column::Bin).filter(|_| kind == EntryKind::Count).map(hash_bin),
-            ),
-            waybill_error,
-            ..ImportedEntry::new(row.line, request, date, bin)
-        })
+        let bin_name = header.get_cell(row, Column::Bin).filter(|_| kind == EntryKind::Count);
+        let bins = Vec::from_iter(bin_name.map(|name| (hash_bin(name), is_stocked(&request))));
+        let (time, identity) = (self.read_time(row, kind, date_text), Identity::default());
+        Ok(ImportedEntry { line: row.line, id: String::new(), request, date, time, bin, bins, waybill_error, identity })
     }
 
     /// Fails if the lot of `request` is new, and equals a held one as a number. A spreadsheet stores `0241107` as 241107.
@@ -193,7 +189,7 @@ impl<'a> RowParser<'a> {
             }
         }
         let counterparty = header.parse_depot(row, Column::Counterparty)?;
-        if !matches!(kind, EntryKind::Transfer | EntryKind::Confirm | EntryKind::Return) {
+        if !has_waybill(kind) {
             if let Some(name) =
                 header.get_cell(row, other_column).filter(|name| self.options.find_depot(name).is_some())
             {
@@ -264,15 +260,12 @@ impl<'a> RowParser<'a> {
         kind != EntryKind::Count || !self.header.has_arrival_dates()
     }
 
-    fn is_late(&self, request: &EntryRequest) -> bool {
-        self.options.is_late || request.kind == EntryKind::LateIssue
-    }
-
     /// Makes sure that an issue is charged to the ration period of its date.
     fn apply_date(&self, request: &mut EntryRequest, date: Option<Date>, item: Option<&Item>) -> Result<(), String> {
-        if !is_issue(request) {
+        if !matches!(request.kind, EntryKind::Issue | EntryKind::Basket | EntryKind::LateIssue) {
             return Ok(());
         }
+        let is_late = self.options.is_late || request.kind == EntryKind::LateIssue;
         let depot = self.options.depot.as_ref().filter(|_| request.household.is_some());
         let period = depot.zip(item).and_then(|(depot, item)| depot.ration_periods.get(&item.code));
         match (date, period) {
@@ -280,17 +273,12 @@ impl<'a> RowParser<'a> {
                 Err(format!("date {date} is in a later ration period than the ledger's"))
             }
             (Some(date), _) => {
-                if self.is_late(request)
-                    || self.header.layout == Layout::Tally
-                    || period.is_some_and(|period| date < period.start)
-                {
+                if is_late || self.header.layout == Layout::Tally || period.is_some_and(|period| date < period.start) {
                     (request.kind, request.issued_on) = (EntryKind::LateIssue, Some(date));
                 }
                 Ok(())
             }
-            (None, _) if self.is_late(request) => {
-                Err("a late issue needs its date; add a column date or pass --date".to_owned())
-            }
+            (None, _) if is_late => Err("a late issue needs its date; add a column date or pass --date".to_owned()),
             (None, _) => Ok(()),
         }
     }
@@ -338,10 +326,6 @@ impl<'a> RowParser<'a> {
 fn hash_bin(name: &str) -> u16 {
     let [first, second, ..] = *blake3::hash(normalize_key(name).as_bytes()).as_bytes();
     u16::from_le_bytes([first, second])
-}
-
-fn is_issue(request: &EntryRequest) -> bool {
-    matches!(request.kind, EntryKind::Issue | EntryKind::Basket | EntryKind::LateIssue)
 }
 
 /// Fails if only one of a count's two figures has a unit, and that is not the base unit.

@@ -1,7 +1,9 @@
 //! Lists the columns and the text outside the table that are not read. Their meaning is never guessed: the user is asked.
 
+use std::collections::BTreeMap;
+
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{EntryKind, Item, LotCode};
+use slotledger_ledger::{Item, LotCode};
 
 use super::{
     columns::{Column, is_harmless},
@@ -14,9 +16,8 @@ use crate::import::{
     messages::Messages,
     read::{
         date::{may_contain_date, parse_date},
-        number::split_quantity,
         row::Row,
-        words::{hash_bytes, is_among, normalize_key, split_words},
+        words::{has_waybill, hash_bytes, is_among, normalize_key, split_words},
     },
 };
 
@@ -147,46 +148,35 @@ struct TextReader<'a> {
     /// Whether no column names a depot that a title could repeat.
     lacks_depots: bool,
     /// The items with a quantity that has no unit.
-    unitless_items: Vec<&'a Item>,
+    unitless_items: BTreeMap<&'a str, &'a Item>,
 }
 
 impl<'a> TextReader<'a> {
     fn new(table: &'a Table, entries: &[ImportedEntry]) -> Self {
         let header = &table.header;
-        let (mut unitless_items, mut lacks_lots) = (Vec::<&Item>::new(), false);
         let has_text = !table.title_rows.is_empty() || !table.text_rows.is_empty();
-        for cell_index in header.list_figure_indexes().into_iter().filter(|_| has_text) {
-            let cell = &header.cells[cell_index];
-            for row in &table.rows {
-                let code =
-                    if let Role::Item(code) = &cell.role { Some(&**code) } else { header.get_cell(row, Column::Item) };
-                let Some((item, text)) =
-                    code.and_then(|code| header.options.find_item(code)).zip(row.get_value(cell_index))
-                else {
-                    continue;
-                };
-                lacks_lots |= item.is_lot_tracked && header.get_cell(row, Column::Lot).is_none();
-                let is_bare =
-                    matches!(split_quantity(text, header.get_decimal_mark(row, Some(cell_index))), Ok((_, None)));
-                if is_bare
-                    && cell.unit.is_none()
-                    && header.get_cell(row, Column::Unit).is_none()
-                    && !unitless_items.contains(&item)
-                {
-                    unitless_items.push(item);
-                }
-            }
-        }
-        let has_counterparty = |entry: &ImportedEntry| {
-            matches!(entry.request.kind, EntryKind::Transfer | EntryKind::Confirm | EntryKind::Return)
-        };
+        let figure_indexes = header.list_figure_indexes();
+        let cells =
+            table.rows.iter().filter(|_| has_text).flat_map(|row| figure_indexes.iter().map(move |&it| (row, it)));
+        let goods = Vec::from_iter(cells.filter_map(|(row, index)| {
+            let HeaderCell { role, unit, .. } = &header.cells[index];
+            let code = if let Role::Item(code) = role { code } else { header.get_cell(row, Column::Item)? };
+            let has_unit = row.get_value(index)?.ends_with(char::is_alphabetic);
+            let has_unit = has_unit || unit.is_some() || header.get_cell(row, Column::Unit).is_some();
+            Some((header.options.find_item(code)?, has_unit, header.get_cell(row, Column::Lot).is_some()))
+        }));
         Self {
             table,
             has_undated_row: entries.iter().any(|entry| entry.date.is_none() && entry.request.after_sequence.is_none()),
             has_common_date: !header.contains(Column::Date) && entries.iter().any(|entry| entry.date.is_some()),
-            lacks_lots,
-            lacks_depots: !header.contains(Column::Depot) && !entries.iter().all(has_counterparty),
-            unitless_items,
+            lacks_lots: goods.iter().any(|(item, _, has_lot)| item.is_lot_tracked && !has_lot),
+            lacks_depots: !header.contains(Column::Depot)
+                && !entries.iter().all(|entry| has_waybill(entry.request.kind)),
+            unitless_items: goods
+                .iter()
+                .filter(|(_, has_unit, _)| !has_unit)
+                .map(|(item, ..)| (&*item.code, *item))
+                .collect(),
         }
     }
 
@@ -244,7 +234,7 @@ impl<'a> TextReader<'a> {
                 is_among(word, OTHER_UNITS) || is_labelled && is_unit(word, self.table.header.options.catalog.as_ref());
             // An initial and `Mt Kenya` name no unit.
             let is_symbol = word.len() <= 2 && word != "kg";
-            (self.unitless_items.iter())
+            (self.unitless_items.values())
                 .any(|item| !is_base_unit(word, item) && (is_any_unit || !is_symbol && is_item_unit(word, item)))
         };
         words.windows(2).find(is_other_unit).map(|pair| pair[1].clone())

@@ -6,11 +6,7 @@ use slotledger_ledger::{Date, EntryKind, EntryRequest, WaybillView};
 use super::{columns::Column, header::Header};
 use crate::import::read::{number::parse_integer, row::Row, words::normalize_key};
 
-pub(super) struct WaybillParser<'a> {
-    pub header: &'a Header<'a>,
-}
-
-impl WaybillParser<'_> {
+impl Header<'_> {
     /// Returns the error for a reference that no listed waybill has, or several. The row may be booked already.
     pub fn parse_waybill(
         &self,
@@ -25,12 +21,12 @@ impl WaybillParser<'_> {
             ));
         }
         match request.kind {
-            EntryKind::Transfer => request.reference = self.header.get_cell(row, Column::Waybill).map(Into::into),
+            EntryKind::Transfer => request.reference = self.get_cell(row, Column::Waybill).map(Into::into),
             EntryKind::Confirm | EntryKind::Return => {
-                match self.header.parse_cell(row, Column::Waybill, |text| self.resolve_waybill(text, request, date))? {
+                match self.parse_cell(row, Column::Waybill, |text| self.resolve_waybill(text, request, date))? {
                     Some(Ok((sender, number))) => (request.counterparty, request.waybill) = (sender, Some(number)),
                     Some(Err(cause)) => {
-                        let text = self.header.get_cell(row, Column::Waybill).unwrap_or_default();
+                        let text = self.get_cell(row, Column::Waybill).unwrap_or_default();
                         return Ok(Some(format!("waybill {text:?}: {cause}")));
                     }
                     None => {}
@@ -44,9 +40,9 @@ impl WaybillParser<'_> {
     /// Returns the waybill from another depot that a receipt names, if it has the item. A bare number needs its sender,
     /// because suppliers number their waybills too.
     fn find_received_waybill(&self, row: &Row, request: &EntryRequest) -> Option<&WaybillView> {
-        let text = self.header.get_cell(row, Column::Waybill).filter(|_| request.kind == EntryKind::Receive)?;
-        let (depot, item) = (self.header.options.depot.as_ref()?, request.item.as_ref()?);
-        let sender = request.counterparty.or(self.header.parse_depot(row, Column::Origin).ok().flatten());
+        let text = self.get_cell(row, Column::Waybill).filter(|_| request.kind == EntryKind::Receive)?;
+        let (depot, item) = (self.options.depot.as_ref()?, request.item.as_ref()?);
+        let sender = request.counterparty.or(self.parse_depot(row, Column::Origin).ok().flatten());
         let numbered = self.parse_waybill_number(text).map(|(depot, number)| (depot.or(sender), number));
         depot.waybills.iter().find(|view| {
             is_named_waybill(view, text, numbered.filter(|(sender, _)| sender.is_some()))
@@ -59,7 +55,7 @@ impl WaybillParser<'_> {
     fn parse_waybill_number(&self, text: &str) -> Option<WaybillNumber> {
         match text.split_once('-') {
             Some((depot, number)) => Some((Some(depot.parse().ok()?), number.parse().ok()?)),
-            None => Some((None, parse_integer(text, self.header.options.decimal_mark).ok()?)),
+            None => Some((None, parse_integer(text, self.options.decimal_mark).ok()?)),
         }
     }
 
@@ -77,7 +73,7 @@ impl WaybillParser<'_> {
         let is_consistent =
             |(sender, _): &WaybillNumber| sender.zip(other_depot).is_none_or(|(left, right)| left == right);
         let unlisted = numbered.filter(is_consistent).map(|(sender, number)| (sender.or(other_depot), number));
-        let Some(depot) = &self.header.options.depot else {
+        let Some(depot) = &self.options.depot else {
             return unlisted.map(Ok).ok_or_else(|| "a sender's reference cannot be resolved in a dry run".to_owned());
         };
         let is_return = request.kind == EntryKind::Return;

@@ -56,7 +56,7 @@ fn find_other_bins<'c, 'a>(
     counts: &[&'c BookedLine<'a>],
     depot: &DepotState,
 ) -> Option<&'c BookedLine<'a>> {
-    let own_bins = [&row.entry.bin_hashes[..], &row.entry.empty_bin_hashes].concat();
+    let own_bins = Vec::from_iter(row.entry.bins.iter().map(|(hash, _)| *hash));
     let other = *own_bins.first().and_then(|_| counts.iter().rfind(|booked| booked.line.may_have_goods(&row.line)))?;
     let bins = other.source.map(|source| &source.bins).filter(|bins| !bins.is_empty())?;
     let (date, other_date) = (row.line.date.unwrap_or(depot.date), other.list_dates().last()?);

@@ -3,7 +3,7 @@
 use std::{borrow::Cow, ops::Range};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use slotledger_ledger::{Date, EntryKind};
+use slotledger_ledger::Date;
 
 use super::{
     line::Line,
@@ -11,7 +11,7 @@ use super::{
     source::RowSource,
     submission::{Submission, SubmissionState},
 };
-use crate::import::{answers::SourceRule, map::identity::FileIdentity};
+use crate::import::{answers::SourceRule, map::identity::FileIdentity, read::words::IMPORTABLE_KINDS};
 
 pub(crate) struct BookedLine<'a> {
     pub line: Line<'a>,
@@ -90,17 +90,7 @@ impl<'a> History<'a> {
         for (entry_index, submission) in submissions.iter().enumerate() {
             let start = history.lines.len();
             let is_omitted = submission.state == SubmissionState::Unknown
-                || matches!(
-                    submission.request.kind,
-                    EntryKind::Admin
-                        | EntryKind::Calendar
-                        | EntryKind::Boot
-                        | EntryKind::Flag
-                        | EntryKind::RequestStock
-                        | EntryKind::Message
-                        | EntryKind::HoldLot
-                        | EntryKind::CorrectExpiry
-                )
+                || !IMPORTABLE_KINDS.contains(&submission.request.kind)
                 || is_correction(submission)
                 || corrected_sequences.contains(&submission.sequence);
             if !is_omitted {

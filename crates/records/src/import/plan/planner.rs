@@ -168,9 +168,6 @@ fn settle_unmatched_entries(claims: &Claims, scope: &Scope, input: PlanInput, pl
         None => drop(plan.question.get_or_insert_with(|| ask_about_unmatched_entries(&plan.differences.unmatched))),
         Some(UnmatchedEntries::Keep) => plan.note.checked_sequence = last_sequence,
         Some(UnmatchedEntries::Final) => plan.note.final_sequence = last_sequence,
-        Some(UnmatchedEntries::Stop) => {
-            plan.messages.add_error(FIRST_LINE, "reverse the entries of removed or corrected rows, and import again")
-        }
     }
 }
 

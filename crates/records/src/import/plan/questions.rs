@@ -11,12 +11,6 @@ use super::{
 };
 use crate::import::{answers::create_question, messages::format_list};
 
-/// Returns text such as `line 4 (receive, 40 l of diesel)`.
-pub(super) fn describe_row(row: &RowLine, catalog: &Catalog) -> String {
-    let date = row.entry.date.map(|date| format!(" of {date}")).unwrap_or_default();
-    format!("line {}{date} ({})", row.entry.line, describe_request(&row.entry.request, catalog))
-}
-
 /// Describes each row that passes `is_listed`, with `relation` to the entry that it has claimed.
 pub(super) fn describe_pairs(
     claims: &Claims,
@@ -28,7 +22,8 @@ pub(super) fn describe_pairs(
         let entry = row.booked_index.map(|index| claims.history.lines[index].submission.describe(catalog));
         let entry =
             entry.unwrap_or_else(|| format!("the entry with the id {:?}, which lacks one of its lines", row.entry.id));
-        format!("{} {relation} {entry}", describe_row(row, catalog))
+        let date = row.entry.date.map(|date| format!(" of {date}")).unwrap_or_default();
+        format!("line {}{date} ({}) {relation} {entry}", row.entry.line, describe_request(&row.entry.request, catalog))
     }));
     descriptions.dedup();
     descriptions
@@ -104,7 +99,7 @@ pub(super) fn ask_about_unmatched_entries(descriptions: &[String]) -> Question {
     let answers = [
         ("No", "keep"),
         ("No, and no other file will correct them: do not ask again", "final"),
-        ("Yes: import nothing, so that I can reverse it first", "stop"),
+        ("Yes: import nothing, so that I can reverse it first", ""),
     ];
     create_question("unmatched_entries", text, &answers)
 }

@@ -87,7 +87,13 @@ impl<'a> StepBuilder<'a> {
             uuid: entry.identity.uuid_hash.clone(),
             date: entry.date,
             time: entry.time,
-            bins: entry.bin_hashes.iter().copied().take(MAX_SOURCE_BIN_COUNT).collect(),
+            bins: entry
+                .bins
+                .iter()
+                .filter(|(_, is_stocked)| *is_stocked)
+                .map(|(hash, _)| *hash)
+                .take(MAX_SOURCE_BIN_COUNT)
+                .collect(),
             is_derived: entry.identity.is_derived(),
             ..self.create_file_source()
         }

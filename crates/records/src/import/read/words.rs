@@ -5,10 +5,14 @@ use std::borrow::Cow;
 use heck::ToSnakeCase;
 use slotledger_ledger::EntryKind;
 
-const IMPORTABLE_KINDS: &[EntryKind] = {
+pub(crate) const IMPORTABLE_KINDS: &[EntryKind] = {
     use EntryKind::*;
     &[Receive, Issue, Transfer, Confirm, WriteOff, Basket, Count, Reverse, ReplaceCard, LateIssue, Return]
 };
+
+pub(crate) fn has_waybill(kind: EntryKind) -> bool {
+    matches!(kind, EntryKind::Transfer | EntryKind::Confirm | EntryKind::Return)
+}
 
 /// Returns the letters and digits of `text` in lower case.
 pub(crate) fn normalize_key(text: &str) -> String {

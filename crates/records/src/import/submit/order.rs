@@ -19,7 +19,7 @@ use crate::import::{
 
 /// Names an entry of the depot.
 #[derive(Clone, Debug, PartialEq, Eq)]
-enum EntryReference {
+pub(super) enum EntryReference {
     /// A committed entry.
     Sequence(u64),
     /// A pending entry, or an earlier step.
@@ -32,7 +32,8 @@ pub struct StatedRequest {
     pub(super) request: EntryRequest,
     /// The cut-off of a count is the last of these.
     last_entries: Vec<EntryReference>,
-    counted_entries: Vec<EntryReference>,
+    /// The entries that precede a count, or the counts that follow a movement if it `is_counted`.
+    pub(super) counted_entries: Vec<EntryReference>,
     uncounted_entries: Vec<EntryReference>,
     /// Whether the user must say on which side of this count an entry is, or this movement of the last count.
     pub(super) is_unordered: bool,
@@ -214,8 +215,9 @@ impl<'a> Timeline<'a> {
                 let occurred_on = step.get_date().map_or(OccurredOn::Unknown, OccurredOn::Date);
                 stated.request.occurred_on = (kind != EntryKind::LateIssue).then_some(occurred_on);
                 stated.request.is_counted = self.order_movement(&events);
-                stated.is_unordered =
-                    stated.request.is_counted.is_none() && events.iter().any(|it| self.may_replace_counted_entry(it));
+                // The node applies `is_counted` only to the goods that it doubts itself, if there are any.
+                stated.counted_entries = events.iter().flat_map(|event| self.iter_doubtful_counts(event)).collect();
+                stated.is_unordered = stated.request.is_counted.is_none() && !stated.counted_entries.is_empty();
             }
         }
         events.into_iter().for_each(|event| self.append_event(event));
@@ -251,14 +253,15 @@ impl<'a> Timeline<'a> {
         counts.filter(move |count| event.line.may_have_goods(&count.line) && lots.insert(count.line.lot))
     }
 
-    /// Returns whether the undated `event` may correct an entry that was booked when its goods were last counted. That count
+    /// Iterates over the last counts of the undated `event` at which an entry was booked that it may correct. Such a count
     /// rightly stated that no document was unbooked, so the node would take the row to follow it.
-    fn may_replace_counted_entry(&self, event: &Event) -> bool {
-        let is_corrected_since = |count: &Event| {
+    fn iter_doubtful_counts(&self, event: &Event) -> impl Iterator<Item = EntryReference> {
+        let is_corrected_since = |count: &&Event| {
             let sequence = if let EntryReference::Sequence(sequence) = count.entry { sequence } else { u64::MAX - 1 };
             self.corrections.iter().any(|range| range.contains(&sequence))
         };
-        event.line.date.is_none() && self.iter_last_counts(event).any(is_corrected_since)
+        let counts = self.iter_last_counts(event).filter(|_| event.line.date.is_none());
+        counts.filter(is_corrected_since).map(|count| count.entry.clone())
     }
 
     fn order_count(&self, count: &Event, stated: &mut StatedRequest) {

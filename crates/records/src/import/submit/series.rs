@@ -5,7 +5,7 @@ use slotledger_ledger::{Answer, EntryKind, EntryRequest, Question};
 
 use super::order::{StatedRequest, Timeline, get_default_side};
 use crate::import::{
-    answers::{Answers, CountedAt, RejectedRows, create_question, join_questions},
+    answers::{Answers, CountedAt, create_question, join_questions},
     messages::{Messages, format_list},
     plan::{
         planner::{Plan, PlanInput},
@@ -57,6 +57,9 @@ pub fn prepare_series<E>(
             _ if stated.is_unordered => stated.request.is_counted = get_row_answer(step, answers),
             _ => {}
         }
+        stated
+            .counted_entries
+            .retain(|_| step.request.kind == EntryKind::Count || stated.request.is_counted == Some(true));
     }
     // Each pass adds an answer to a request, and a request has room for few.
     let predictions = loop {
@@ -127,18 +130,10 @@ pub fn prepare_series<E>(
         }
         (question, time_question) => question.or(time_question),
     };
-    let question = match (question, answers.rejected_rows) {
-        // An entry that is left out of the prediction may cause the errors of later ones.
-        (Some(question), _) => return Ok(Series { requests, question: Some(question), messages: Messages::default() }),
-        _ if rejections.is_empty() || !messages.errors.is_empty() => None,
-        (None, None) => Some(ask_about_rejections(rejections)),
-        (None, Some(RejectedRows::Submit)) => None,
-        (None, Some(RejectedRows::Stop)) => {
-            messages
-                .add_error(1, format!("the ledger would reject these rows:{}", format_list(rejections.into_iter())));
-            None
-        }
-    };
+    // An entry that is left out of the prediction may cause the errors of later ones.
+    let messages = if question.is_some() { Messages::default() } else { messages };
+    let has_rejections = !rejections.is_empty() && messages.errors.is_empty() && answers.rejected_rows.is_none();
+    let question = question.or_else(|| has_rejections.then(|| ask_about_rejections(rejections)));
     Ok(Series { requests, question, messages })
 }
 
@@ -255,6 +250,6 @@ fn ask_about_rejections(rejections: Vec<String>) -> Question {
         "The ledger would reject these rows:{}\nShould the others be booked? For goods that are gone despite a limit, pass --late.",
         format_list(rejections.into_iter())
     );
-    let answers = [("Yes, and record these as rejected", "submit"), ("No, import nothing", "stop")];
+    let answers = [("Yes, and record these as rejected", "submit"), ("No, import nothing", "")];
     create_question("rejected_rows", text, &answers)
 }
