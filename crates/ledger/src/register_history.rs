@@ -255,10 +255,7 @@ impl RegisterHistory {
                 (executor.globals.next_nonce, executor.has_failed_authorization) = (proposal.nonce, false);
             }
         });
-        let reversible_entries = entries
-            .iter()
-            .zip(result.sequences)
-            .filter(|(it, _)| matches!(it.entry, Entry::ReplaceCard(_) | Entry::Household(_)));
+        let reversible_entries = entries.iter().zip(result.sequences).filter(|(it, _)| it.entry.changes_household());
         self.sequences.extend(reversible_entries.map(|(entry, sequence)| (entry.time, sequence)));
         (self.state, self.height) = (result.state, height);
     }

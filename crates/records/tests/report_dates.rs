@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde_json::{Value, json};
-use slotledger_ledger::Date;
+use slotledger_ledger::{Acknowledgement, Date, EncodedEntry, Entry};
 use slotledger_records::{
     archive::{Archive, ArchiveError},
     report::{
@@ -168,6 +168,22 @@ fn a_late_delivery_note_explains_the_surplus_of_the_count_after_it() {
     for_each_entry_chunk(&archive, None, Some(0), push_rows).unwrap();
     let rows = select_columns(rows, "kind,occurred_on,supplier,reference,has_unbooked_documents");
     assert_eq!(rows, ["count,,,,true", "receive,2025-01-20,WFP,DN-7,", "write_off,,,,"]);
+}
+
+#[test]
+fn exported_entries_omit_those_that_nodes_generate() {
+    let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+    chain.append_date("2025-02-03".parse().unwrap());
+    let acknowledgement = Entry::from(Acknowledgement { height: 1 }).encode().unwrap();
+    chain.append_entries(vec![(0, EncodedEntry::boot(1)), (0, acknowledgement)], false);
+    chain.apply_request(0, "Amina", json!({"kind": "message", "text": "The road is open"}));
+    let mut rows = Vec::new();
+    let push_rows = |chunk| {
+        rows.extend(chunk);
+        Ok::<_, ArchiveError>(())
+    };
+    for_each_entry_chunk(&open_archive(chain), None, None, push_rows).unwrap();
+    assert_eq!(select_columns(rows, "kind"), ["message"]);
 }
 
 #[test]

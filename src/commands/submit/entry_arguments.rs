@@ -12,7 +12,7 @@ use strum::VariantArray;
 #[command(next_help_heading = "Entry")]
 pub struct EntryArguments {
     /// The entry's kind
-    #[arg(ignore_case = true, value_parser = create_variant_parser(&[EntryKind::Calendar, EntryKind::Boot]))]
+    #[arg(ignore_case = true, value_parser = create_variant_parser(&EntryKind::GENERATED))]
     kind: EntryKind,
     /// The item's code or name
     item: Option<String>,

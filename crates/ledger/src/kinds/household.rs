@@ -121,7 +121,7 @@ impl HouseholdEntry {
 
 impl Kind for HouseholdEntry {
     fn get_properties(&self) -> Properties<'_> {
-        Properties { rule_version: 4, class: Class::Record, lines: &[], card: self.get_source() }
+        Properties { rule_version: 4, class: Class::Register, lines: &[], card: self.get_source() }
     }
 
     fn validate(&self) -> Result<(), EncodeError> {

@@ -64,7 +64,7 @@ impl Kind for Issue {
     fn get_properties(&self) -> Properties<'_> {
         let card = self.beneficiary.get_card();
         let rule_version = if card.is_none_or(|card| Card::Number(card).is_legacy()) { 1 } else { 2 };
-        Properties { rule_version, class: Class::Stock, lines: &self.lines, card }
+        Properties { rule_version, class: Class::Handover(self.beneficiary), lines: &self.lines, card }
     }
 
     fn validate(&self) -> Result<(), EncodeError> {

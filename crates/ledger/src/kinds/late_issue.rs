@@ -46,7 +46,12 @@ impl LateIssue {
 
 impl Kind for LateIssue {
     fn get_properties(&self) -> Properties<'_> {
-        Properties { rule_version: 2, class: Class::Stock, lines: &self.lines, card: self.beneficiary.get_card() }
+        Properties {
+            rule_version: 2,
+            class: Class::Handover(self.beneficiary),
+            lines: &self.lines,
+            card: self.beneficiary.get_card(),
+        }
     }
 
     fn validate(&self) -> Result<(), EncodeError> {

@@ -54,7 +54,8 @@ pub(crate) use self::{
     tags::is_calendar_or_boot,
 };
 use crate::{
-    CardNumber, Catalog, DecodeError, EncodeError, EntryKind, EntryRequest, Fragment, Line, Rejection, RequestError,
+    Beneficiary, CardNumber, Catalog, DecodeError, EncodeError, EntryKind, EntryRequest, Fragment, Line, Rejection,
+    RequestError,
     fields::{FieldReader, FieldWriter},
     request::FindCard,
     rules::Executor,
@@ -91,8 +92,12 @@ struct Properties<'a> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Class {
-    /// A client's entry that can change its depot's stock. Only such an entry takes stated facts.
+    /// It hands goods over, and so appears in the distribution report.
+    Handover(Beneficiary),
+    /// It can change its depot's stock in another way.
     Stock,
+    /// It changes a card or a household, so reports replay it.
+    Register,
     /// Any other client's entry that is booked under the ledger's date.
     Record,
     /// A part of an officers' message.
@@ -268,7 +273,25 @@ impl Entry {
 
     /// Returns whether the entry can change its depot's stock. Only such an entry takes stated facts.
     pub fn moves_stock(&self) -> bool {
-        self.get_properties().class == Class::Stock
+        matches!(self.get_properties().class, Class::Handover(_) | Class::Stock)
+    }
+
+    /// Returns who receives the goods, if the entry hands any over.
+    pub fn get_beneficiary(&self) -> Option<Beneficiary> {
+        if let Class::Handover(beneficiary) = self.get_properties().class { Some(beneficiary) } else { None }
+    }
+
+    /// Returns whether a [`RegisterHistory`](crate::RegisterHistory) needs the entry. It also needs the reversals of those.
+    pub fn may_affect_register(&self) -> bool {
+        match self.get_properties().class {
+            Class::Register | Class::Operation | Class::System => true,
+            Class::Handover(_) | Class::Stock | Class::Record => false,
+        }
+    }
+
+    /// Returns whether the entry changes a card or a household.
+    pub(crate) fn changes_household(&self) -> bool {
+        self.get_properties().class == Class::Register
     }
 
     /// Returns the card that the entry looks up.
@@ -288,7 +311,7 @@ impl Entry {
 
     /// See [`EncodedEntry::is_dated`](crate::EncodedEntry::is_dated).
     pub fn is_dated(&self) -> bool {
-        matches!(self.get_properties().class, Class::Stock | Class::Record)
+        !matches!(self.get_properties().class, Class::Operation | Class::System)
     }
 
     /// Returns whether the entry tells what its depot knows of the date.

@@ -48,7 +48,7 @@ impl ReplaceCard {
 impl Kind for ReplaceCard {
     fn get_properties(&self) -> Properties<'_> {
         let rule_version = if Card::Number(self.old_card).is_legacy() && self.new_card.is_legacy() { 1 } else { 2 };
-        Properties { rule_version, class: Class::Record, lines: &[], card: Some(self.old_card) }
+        Properties { rule_version, class: Class::Register, lines: &[], card: Some(self.old_card) }
     }
 
     fn validate(&self) -> Result<(), EncodeError> {

@@ -89,6 +89,11 @@ pub enum EntryKind {
     Acknowledgement,
 }
 
+impl EntryKind {
+    /// The kinds that only nodes generate.
+    pub const GENERATED: [Self; 3] = [Self::Calendar, Self::Boot, Self::Acknowledgement];
+}
+
 /// One line of a basket or a waybill.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]

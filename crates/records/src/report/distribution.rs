@@ -11,8 +11,7 @@ use serde::Serialize;
 use serde_json::Number;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
-    Beneficiary, Entry, EntryTime, HouseholdState, Issue, ItemIndex, LateIssue, Line, MemberMove, Movement,
-    MovementKind,
+    Beneficiary, Entry, EntryTime, HouseholdState, ItemIndex, Line, MemberMove, Movement, MovementKind,
 };
 
 use super::{
@@ -131,11 +130,8 @@ fn list_handovers(
             return;
         }
         records.extend(entry.get_target_key().map(Record::Reversal));
-        let (beneficiary, lines, is_late) = match entry.entry {
-            Entry::Issue(Issue { beneficiary, ref lines }) => (beneficiary, lines, false),
-            Entry::LateIssue(LateIssue { beneficiary, ref lines, .. }) => (beneficiary, lines, true),
-            _ => return,
-        };
+        let Some(beneficiary) = entry.entry.get_beneficiary() else { return };
+        let (lines, is_late) = (entry.entry.get_lines(), matches!(entry.entry, Entry::LateIssue(_)));
         let is_in_month = |line: &&Line| {
             let movement =
                 entry.movements.iter().find(|movement| movement.item == line.item && !is_adjustment(movement));

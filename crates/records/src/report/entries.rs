@@ -4,7 +4,7 @@ use std::io::{Read, Seek};
 
 use serde::Serialize;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{EntryKind, EntryRequest, Movement, MovementKind, Quantity};
+use slotledger_ledger::{EntryRequest, Movement, MovementKind, Quantity};
 
 use super::{
     fields::EntryPosition,
@@ -41,7 +41,7 @@ impl EntryRow {
                                supplier,has_unbooked_documents,size,text";
 }
 
-/// Calls `write_rows` with consecutive entries of `month` and `depot`, or of all. It omits boot, calendar and admin entries.
+/// Calls `write_rows` with consecutive entries of `month` and `depot`, or of all. It omits operations and nodes' own entries.
 pub fn for_each_entry_chunk<E: From<ArchiveError>>(
     archive: &Archive<impl Read + Seek>,
     month: Option<Month>,
@@ -52,7 +52,7 @@ pub fn for_each_entry_chunk<E: From<ArchiveError>>(
     period.check_depot(depot)?;
     let (ledger, catalog) = (&scanner.ledger, archive.get_catalog());
     let add_rows = |entry: &CommittedEntry, rows: &mut Vec<EntryRow>| {
-        if depot.is_some_and(|depot| depot != entry.depot) {
+        if !entry.entry.is_dated() || depot.is_some_and(|depot| depot != entry.depot) {
             return;
         }
         let (request, submitter) = entry.describe(ledger);
@@ -75,9 +75,6 @@ pub fn for_each_entry_chunk<E: From<ArchiveError>>(
 }
 
 fn split_lines(mut request: EntryRequest) -> Vec<EntryRequest> {
-    if matches!(request.kind, EntryKind::Boot | EntryKind::Calendar | EntryKind::Admin) {
-        return Vec::new();
-    }
     let Some(lines) = request.lines.take().filter(|lines| !lines.is_empty()) else { return vec![request] };
     let requests = lines.into_iter().map(|line| EntryRequest {
         item: Some(line.item),

@@ -28,12 +28,7 @@ impl History {
         let segments = scanner.archive.segments();
         let mut entries = scanner.collect(0..segments.len(), Some(&may_have_event), |committed, entries| {
             let &CommittedEntry { position, depot, ref entry, is_applied, movements, .. } = committed;
-            let is_event = match entry {
-                Entry::Reverse(_) => movements.is_empty(),
-                _ => {
-                    entry.is_system() || matches!(entry, Entry::Admin(_) | Entry::ReplaceCard(_) | Entry::Household(_))
-                }
-            };
+            let is_event = entry.may_affect_register() || matches!(entry, Entry::Reverse(_)) && movements.is_empty();
             if is_applied && is_event {
                 let time = (position.height, position.index);
                 entries.push(RegisterEntry {

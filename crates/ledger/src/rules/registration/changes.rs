@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    CardNumber, Date, MAX_OFFLINE_DAYS,
+    CardNumber, Date, ItemIndex, MAX_OFFLINE_DAYS,
     rules::Executor,
     state::{
         ChangeId, ChangeLink, Departure, Household, HouseholdStatus, LastMove, MemberChange, MergedHousehold,
@@ -98,18 +98,18 @@ impl Executor<'_> {
 
     /// Returns the earliest date of a change that a kept collection of any item may precede.
     pub fn get_change_retention_start(&self) -> Date {
-        let has_offline_issues = self.get_offline_settings().has_ever_been_enabled();
-        let starts = (0..).zip(&self.catalog.items).map(|(item, _)| {
-            let start = self.get_retention_start(item);
-            let subtract_period = |date: Date| self.get_period(item, date.subtract_days(1)).map_or(date, |it| it.start);
-            // An overdraw is due up to two periods after its offline issue, whose depot had a state of an earlier date.
-            if has_offline_issues {
-                subtract_period(subtract_period(start)).subtract_days(MAX_OFFLINE_DAYS)
-            } else {
-                start
-            }
-        });
+        let items = (0..).take(self.catalog.items.len());
+        let starts = items.map(|item| self.find_offline_change_start(item).unwrap_or(self.get_retention_start(item)));
         starts.min().unwrap_or_default()
+    }
+
+    /// Returns the earliest date of a change that a kept offline issue or overdraw of `item` may precede, if any may exist.
+    pub(super) fn find_offline_change_start(&self, item: ItemIndex) -> Option<Date> {
+        let subtract_period = |date: Date| self.get_period(item, date.subtract_days(1)).map_or(date, |it| it.start);
+        // An overdraw is due up to two periods after its offline issue, whose depot had a state of an earlier date.
+        let compute_start =
+            || subtract_period(subtract_period(self.get_retention_start(item))).subtract_days(MAX_OFFLINE_DAYS);
+        self.get_offline_settings().has_ever_been_enabled().then(compute_start)
     }
 
     pub fn get_change_date(&self, change: &MemberChange) -> Date {

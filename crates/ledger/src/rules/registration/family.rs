@@ -92,11 +92,7 @@ impl Executor<'_> {
         end_date: Date,
     ) -> Option<Family> {
         let period = self.get_period(item, date)?;
-        // An offline issue or an overdraw may precede a move of an earlier period.
-        let start_date = match self.get_offline_settings().has_ever_been_enabled() {
-            true => self.get_change_retention_start().min(period.start),
-            false => period.start,
-        };
+        let start_date = self.find_offline_change_start(item).map_or(period.start, |date| date.min(period.start));
         let changes = self.list_family_changes(first_card, start_date, false).into_iter();
         let changes = changes.filter(|(_, change)| self.get_change_date(change) < end_date);
         let moves =

@@ -138,7 +138,23 @@ pub(super) fn list_arrival_bounds(
                 Entry::ConfirmLines(ConfirmLines { waybill, .. }) | Entry::Return(Return { waybill, .. }) => {
                     create_removal(Some(waybill))
                 }
-                _ => continue,
+                Entry::Transfer(_)
+                | Entry::Convoy(_)
+                | Entry::Receive(_)
+                | Entry::Issue(_)
+                | Entry::LateIssue(_)
+                | Entry::WriteOff(_)
+                | Entry::Count(_)
+                | Entry::CorrectExpiry(_)
+                | Entry::LotHold(_)
+                | Entry::ReplaceCard(_)
+                | Entry::Household(_)
+                | Entry::Flag(_)
+                | Entry::StockRequest(_)
+                | Entry::Message(_)
+                | Entry::DateReport(_)
+                | Entry::Boot(_)
+                | Entry::Acknowledgement(_) => continue,
             };
             let (entry_key, movement_key) = ((entry.depot, (entry.get_sequence)()), get_movement_key(entry, movement));
             changes.push(TransitChange {
