@@ -60,7 +60,7 @@ def create_parser() -> argparse.ArgumentParser:
     record.add_argument("--manifest", type=resolve_path, required=True, help="the cluster.json that `provision` wrote")
     record.add_argument("--output", type=Path, required=True, help="the record, as gzipped JSON lines")
     record.add_argument("--hostile-depots", type=int, nargs="*", default=[], help="depots that will turn hostile")
-    record.add_argument("--no-publications", action="store_true", help="publish no proposals during the load")
+    record.add_argument("--external-officers", action="store_true", help="leave depot 0 and all proposals to others")
     start_medium = add_command("start-medium", parents=[program, machine], help="start the medium in the background")
     start_medium.add_argument("--listen-address", required=True, metavar="IP:PORT")
     start_medium.add_argument("--nodes", type=int, required=True)
@@ -95,17 +95,15 @@ def run_local_audit(arguments: argparse.Namespace) -> bool:
     parameters = (arguments.program, output, arguments.nodes, get_load(arguments))
     asyncio.run((UpgradedCluster(old_program, *parameters) if old_program else LocalCluster(*parameters)).record_run())
     history = read_history(output / "genesis.json", output / RECORD_FILE, output / FAULT_LOG_FILE)
-    violation_counts = check_history(history)
-    return not violation_counts and (old_program is not None or check_mutations(history, violation_counts))
+    violations = check_history(history)
+    return not violations and (old_program is not None or check_mutations(history, violations))
 
 
 def check_record(arguments: argparse.Namespace) -> bool:
     history = read_history(arguments.genesis, arguments.record, arguments.faults)
-    violation_counts = check_history(history)
-    results = (
-        [check_coverage(count_events(history)), check_mutations(history, violation_counts)] if arguments.full else []
-    )
-    return not violation_counts and all(results)
+    violations = check_history(history)
+    results = [check_coverage(count_events(history)), check_mutations(history, violations)] if arguments.full else []
+    return not violations and all(results)
 
 
 def check_power_record(arguments: argparse.Namespace) -> bool:
@@ -136,7 +134,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
             load = replace(
                 get_load(arguments),
                 hostile_depots=arguments.hostile_depots,
-                has_publications=not arguments.no_publications,
+                has_external_officers=arguments.external_officers,
             )
             asyncio.run(record_cluster(*programs, arguments.manifest, load, arguments.output))
         case "start-medium":

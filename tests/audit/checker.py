@@ -7,6 +7,7 @@ from . import feed_checks, ledger_checks, offline_checks, power_checks, submissi
 from .history import History, Observations
 
 Check = Callable[[History], Observations]
+Violations = dict[Check, set[str]]
 
 MAX_PRINTED_VIOLATIONS = 5
 CHECKS: list[Check] = [
@@ -40,8 +41,8 @@ CHECKS: list[Check] = [
 ]
 
 
-def check_history(history: History) -> Counter[Check]:
-    """Print each check's result and the run's figures, and return the violation count of each check that fails."""
+def check_history(history: History) -> Violations:
+    """Print each check's result and the run's figures, and return the messages of each check that fails."""
     statuses = Counter(exchange.status for exchange in history.exchanges)
     print(f"{history.node_count} nodes, {len(history.blocks)} blocks, {len(history.submissions)} entries")
     print(f"{len(history.exchanges)} exchanges by HTTP status: {dict(statuses)}")
@@ -54,7 +55,7 @@ def check_history(history: History) -> Counter[Check]:
     print(f"applied/rejected: {', '.join(counts)}")
     versions = (exchanges[-1].reply.get("rule_version", 1) for exchanges in history.statuses.values() if exchanges)
     print(f"final rule versions: {dict(Counter(versions))}")
-    violation_counts = Counter[Check]()
+    all_violations: Violations = {}
     for check in CHECKS:
         observations = list(check(history))
         violations = [message for is_correct, message in observations if not is_correct]
@@ -62,7 +63,7 @@ def check_history(history: History) -> Counter[Check]:
         print(f"{verdict}: {check.__name__}, {len(violations)} violations in {len(observations)} cases")
         for message in violations[:MAX_PRINTED_VIOLATIONS]:
             print(f"    {message}")
-        violation_counts[check] = len(violations)
+        all_violations |= {check: set(violations)} if violations else {}
     for name, figures in timing_checks.measure_timing(history).items():
         print(f"{name}: {figures}")
-    return +violation_counts
+    return all_violations

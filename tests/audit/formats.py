@@ -12,6 +12,7 @@ Content = str
 FaultKind = Literal["crash", "wipe", "rollback", "pause", "cut_off", "slow_disk", "clock_step", "hostile"]
 
 DISK_LOSS_KINDS: tuple[FaultKind, ...] = ("wipe", "rollback")
+RESTART_KINDS: tuple[FaultKind, ...] = ("crash", *DISK_LOSS_KINDS)
 ENTRIES_PATH = "/v1/entries"
 OFFLINE_COUNTER_PATH = "/v1/offline-counter"
 OFFLINE_CLIENT = "offline-counter"
@@ -95,7 +96,7 @@ class Fault:
         return self.kind in DISK_LOSS_KINDS
 
     def is_restart(self) -> bool:
-        return self.kind == "crash" or self.is_disk_lost()
+        return self.kind in RESTART_KINDS
 
 
 def get_content(entry: Json) -> Content:

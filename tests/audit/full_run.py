@@ -37,7 +37,7 @@ class FullCluster(LocalCluster):
             program,
             output_directory,
             node_count,
-            replace(load, hostile_depots=self.groups["hostile"], has_publications=False),
+            replace(load, hostile_depots=self.groups["hostile"], has_external_officers=True),
         )
         self.victims = {"cut_off": self.groups["cut_off"]}
         self.coordinators = [next(nodes) for _ in range(COORDINATOR_COUNT)]

@@ -4,10 +4,11 @@ import json
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
+from math import inf
 
 from verify_commit import HEADER_HASHES, Committee, compute_hash, verify_certificate, verify_entries
 
-from .formats import Json
+from .formats import ENTRIES_PATH, RESTART_KINDS, Json
 from .history import History, Observations
 from .model import ModelLedger
 from .read_checks import READ_CHECKS
@@ -118,14 +119,20 @@ def check_read_heights(history: History) -> Observations:
 def check_stale_reads(history: History) -> Observations:
     """A restarted node answers only once it has every earlier commit, or on request and marked `stale`.
 
-    A suspended node marks every reply.
+    A suspended node marks every reply, and one that has caught up and lags again marks its submissions.
     """
     replies = [each for each in history.live_exchanges if each.is_success() and each.path != "/v1/status"]
+    last_fresh_times_s: dict[int, float] = {}
     for exchange in replies:
-        if exchange.reply["stale"]:
+        if not exchange.reply["stale"]:
+            last_fresh_times_s[exchange.node] = exchange.sent_s
+        else:
+            span_s = (last_fresh_times_s.get(exchange.node, -inf), exchange.received_s)
+            has_caught_up = span_s[0] > -inf and not history.has_fault_between(RESTART_KINDS, exchange.node, *span_s)
             _, weight = get_committee(history, (exchange.get_node_height() or 0) + 1)[exchange.node]
+            is_unrequested_allowed = weight == 0 or (has_caught_up and exchange.path.startswith(ENTRIES_PATH))
             yield (
-                "allow_stale" in exchange.query or weight == 0,
+                "allow_stale" in exchange.query or is_unrequested_allowed,
                 f"{exchange.describe_request()}: stale without allow_stale",
             )
     for fault in (fault for fault in history.faults if fault.is_restart()):

@@ -3,7 +3,6 @@
 import gc
 import os
 import pickle
-from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
@@ -11,7 +10,7 @@ from functools import partial
 from math import inf
 
 from . import feed_checks, ledger_checks, offline_checks, power_checks, submission_checks, timing_checks
-from .checker import CHECKS, Check
+from .checker import CHECKS, Check, Violations
 from .formats import (
     COMMITTEE_CHANGES_PATH,
     MOVEMENTS_PATH,
@@ -205,6 +204,13 @@ def answer_stale_without_request(history: History) -> None:
 
 
 @register_mutation(ledger_checks.check_stale_reads)
+def serve_submission_before_catching_up(history: History) -> None:
+    exchange = find_committed_submission(history).exchanges[-1]
+    exchange.reply["stale"] = True
+    history.faults.append(Fault("crash", [exchange.node], exchange.sent_s - 1, exchange.received_s))
+
+
+@register_mutation(ledger_checks.check_stale_reads)
 def answer_before_catching_up(history: History) -> None:
     read = find_last_read(history)
     history.faults.append(Fault("rollback", [read.node], read.sent_s - 0.2, read.sent_s - 0.1))
@@ -390,24 +396,24 @@ def report_lost_disks_with_a_quorum(history: History) -> None:
     history.get_successes("/v1/status")[-1].reply["state"] = "disks_lost"
 
 
-def count_mutated_violations(serialized_fields: bytes, mutation_index: int) -> int:
+def list_mutated_violations(serialized_fields: bytes, mutation_index: int) -> set[str]:
     check, mutate = MUTATIONS[mutation_index]
     mutated = History(*pickle.loads(serialized_fields))
     mutate(mutated)
     # A new History discards the indexes that the mutation computed.
-    return sum(not is_correct for is_correct, _ in check(replace(mutated)))
+    return {message for is_correct, message in check(replace(mutated)) if not is_correct}
 
 
-def check_mutations(history: History, violation_counts: Counter[Check]) -> bool:
-    """Return whether each mutation of `history` adds a violation to its `violation_counts`."""
+def check_mutations(history: History, violations: Violations) -> bool:
+    """Return whether each mutation of `history` adds a violation to its `violations`."""
     assert {check for check, _ in MUTATIONS} == set(CHECKS), "each check needs a mutation"
     serialized_fields = pickle.dumps((history.genesis, history.exchanges, history.faults))
     is_passing = True
     # A record has no reference cycles, and the collector slows its loading.
     with ProcessPoolExecutor(min(os.cpu_count() or 1, MAX_WORKER_COUNT), initializer=gc.disable) as executor:
-        counts = executor.map(partial(count_mutated_violations, serialized_fields), range(len(MUTATIONS)))
-        for (check, mutate), count in zip(MUTATIONS, counts, strict=True):
-            is_detected = count > violation_counts[check]
+        results = executor.map(partial(list_mutated_violations, serialized_fields), range(len(MUTATIONS)))
+        for (check, mutate), messages in zip(MUTATIONS, results, strict=True):
+            is_detected = bool(messages - violations.get(check, set()))
             print(f"{'detected' if is_detected else 'MISSED'}: {mutate.__name__} by {check.__name__}")
             is_passing &= is_detected
     return is_passing

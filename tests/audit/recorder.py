@@ -57,14 +57,15 @@ class Load:
     seed: int
     collection: str
     hostile_depots: Sequence[int] = ()
-    # An approval by radio takes the nonce of a signed file, so a run with such files publishes by itself.
-    has_publications: bool = True
+    # Whether another program submits signed files at depot 0. Those use up that depot's airtime, so it gets no load,
+    # and an approval by radio would take their nonce, so the recorder publishes no proposals.
+    has_external_officers: bool = False
 
     def format_options(self) -> list[str]:
         """Return the options of the command `record`."""
         names = ("rate_per_s", "duration_s", "phase_timeout_s", "seed", "collection")
         options = [f"--{name.replace('_', '-')}={getattr(self, name)}" for name in names]
-        options += [] if self.has_publications else ["--no-publications"]
+        options += ["--external-officers"] if self.has_external_officers else []
         return [*options, "--hostile-depots", *map(str, self.hostile_depots)]
 
 
@@ -170,7 +171,7 @@ class Recorder:
     async def run_approvals(self) -> None:
         """During the load, publish and decide proposals."""
         end_s, generator = time.time() + self.load.duration_s, random.Random(self.load.seed)
-        while self.load.has_publications and time.time() < end_s:
+        while not self.load.has_external_officers and time.time() < end_s:
             if self.workload.has_registration:
                 await self.officer.run_publication(self.nodes, generator)
             await asyncio.sleep(READ_INTERVAL_S)
@@ -190,9 +191,8 @@ class Recorder:
     async def generate_load(self) -> list[asyncio.Task[None]]:
         start_s, tasks = self.transport.get_time_s(), []
         # The arrivals have their own generator, so that they do not depend on the order in which replies arrive.
-        arrivals = generate_arrivals(
-            self.honest_depots, self.load.rate_per_s, self.load.duration_s, random.Random(self.load.seed)
-        )
+        depots = self.honest_depots[1:] if self.load.has_external_officers else self.honest_depots
+        arrivals = generate_arrivals(depots, self.load.rate_per_s, self.load.duration_s, random.Random(self.load.seed))
         for time_s, depot, kind, entry_count in arrivals:
             await asyncio.sleep(start_s + time_s - self.transport.get_time_s())
             for entry in self.workload.create_entries(depot, kind, entry_count):
