@@ -8,7 +8,7 @@ use slotledger_ledger::{Batch, Block, Date, EncodedEntry, Ledger};
 use slotledger_link::GridTime;
 use slotledger_voting::Round;
 
-use crate::wire::{Draw, HashPrefix, Lease, NeighborList, Plan, encode};
+use crate::wire::{ChallengeId, Draw, HashPrefix, Lease, NeighborList, Plan, encode};
 
 fn build_message(domain: &str, chain_id: &Digest, content: impl Serialize) -> Vec<u8> {
     [b"slotledger/", domain.as_bytes(), b"\0", chain_id, &encode(&content)].concat()
@@ -106,9 +106,9 @@ pub fn get_result_message(chain_id: &Digest, content_hash: &Digest, hash_prefix:
     build_message("2/result", chain_id, (content_hash, hash_prefix))
 }
 
-/// "The ledger has stalled, and I have committed no block after `height`."
-pub fn get_last_block_message(chain_id: &Digest, height: u64) -> Vec<u8> {
-    build_message("4/last block", chain_id, height)
+/// "The ledger has stalled, and I have committed no block after `height`." It postdates the challenge's nonces.
+pub fn get_last_block_message(chain_id: &Digest, height: u64, challenge_id: &ChallengeId) -> Vec<u8> {
+    build_message("4/last block", chain_id, (height, challenge_id))
 }
 
 /// "I am shadowed, and receive these nodes."

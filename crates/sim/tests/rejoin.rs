@@ -543,3 +543,23 @@ fn resumed_nodes_wait_for_exactly_the_depot_that_is_off_until_it_is_named_absent
         }
     }
 }
+
+/// As in an upgrade from before release 0.3.0, no node may vote, so a waiting leader must issue the challenge.
+#[test]
+fn ledger_resumes_if_every_node_awaits_the_others() {
+    for (topology, hostile_count) in [(Topology::Full, 0), (Topology::Valley, 0), (Topology::Full, 5)] {
+        let nodes = Vec::from_iter(0..16);
+        let mut faults = vec![create_fault(FaultKind::Wipe, &nodes, 1, 2)];
+        let forgery = FaultKind::Byzantine(Strategy::ForgeHeightProofs);
+        faults.extend((hostile_count > 0).then(|| create_fault(forgery, &nodes[16 - hostile_count..], 3, 999)));
+        let mut scenario = create_quiet_scenario(nodes.len(), if hostile_count > 0 { 400 } else { 120 }, faults);
+        scenario.medium.topology = topology;
+        let mut simulation = start_simulation(&scenario, 0, 1);
+        nodes.iter().for_each(|&node| simulation.set_record_fault(node, RecordFault::Missing));
+        simulation.set_options(Options { resume_height: Some(0), ..Options::default() });
+        simulation.run_until(5 * SECOND_US);
+        assert_eq!(simulation.get_status(0).unwrap().0.awaited_depots.len(), 15);
+        simulation.run_until(scenario.duration_us - SECOND_US);
+        assert_recovered(simulation, &nodes[..16 - hostile_count], 1);
+    }
+}

@@ -6,7 +6,10 @@ use slotledger_consensus::batch::OfferedBatch;
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::get_last_block_message;
 use slotledger_consensus::timing::{LEAD_US, Slot};
-use slotledger_consensus::wire::{Frame, Heartbeat, HeightProof, Position, Profile, Report, SizeClass};
+use slotledger_consensus::wire::{
+    Challenge, ChallengeId, ChallengeReport, Frame, Heartbeat, HeightProof, Plan, Position, Profile, Report, Section,
+    SizeClass,
+};
 use slotledger_crypto::{Aggregate, NodeIndex};
 use slotledger_ledger::{EncodedEntry, Ledger};
 use slotledger_link::GridTime;
@@ -15,34 +18,69 @@ use super::entries::BatchSource;
 use super::reports::fill_status_window;
 use super::{Coalition, Context, LeaderContext, Tactic, Turn};
 
-/// Fills its owner windows with sums of signed heights. Half name every member as a signer. The others are valid, and add
-/// the coalition's signatures to an overheard sum, so that such sums overlap and cannot be added.
+/// Fills its owner windows with sums of signed heights and with false reports. Half of the sums name every member as a
+/// signer. The others are valid, and add the coalition's signatures to an overheard sum, so that such sums overlap and
+/// cannot be added. A report names a random challenge, and random nonces of its sender and of honest nodes. As leader, it
+/// repeats the first challenge that it has seen, for which recorded sums are valid, or replaces some nonces.
 #[derive(Default)]
 pub struct ForgeHeightProofs {
-    overheard_sum: Option<Aggregate>,
+    overheard_sum: Option<(ChallengeId, Aggregate)>,
+    first_challenge: Option<Challenge>,
+}
+
+impl ForgeHeightProofs {
+    fn create_report(context: &mut Context) -> ChallengeReport {
+        let nodes = context.get_honest_followers().iter().choose_multiple(&mut context.coalition.rng, 8);
+        let rng = &mut context.coalition.rng;
+        let nonces = nodes.into_iter().chain([context.index]).map(|node| (node, rng.random())).collect();
+        ChallengeReport { id: Some(rng.random()), nonces }
+    }
 }
 
 impl Tactic for ForgeHeightProofs {
     fn observe_frame(&mut self, context: &mut Context, decode: &dyn Fn() -> Option<Turn>) {
+        if let Some(challenge) = context.node.schedule().and_then(|schedule| schedule.plan.find_challenge()) {
+            self.first_challenge.get_or_insert_with(|| challenge.clone());
+        }
         if let Some(Frame::HeightProof(proof)) = decode().as_ref().and_then(Turn::get_frame)
             && proof.aggregate.signers != context.node.chain().ledger().committee().members()
         {
-            self.overheard_sum = Some(proof.aggregate);
+            self.overheard_sum = context.node.get_challenge_id().map(|id| (id, proof.aggregate));
         }
     }
 
     fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
-        if !turn.is_owner_window() || !matches!(turn.get_frame(), Some(Frame::Heartbeat(..) | Frame::HeightProof(_))) {
+        let is_replaceable =
+            matches!(turn.get_frame(), Some(Frame::Heartbeat(..) | Frame::HeightProof(_) | Frame::ChallengeReport(_)));
+        if !turn.is_owner_window() || !is_replaceable {
             return;
         }
-        let ledger = context.node.chain().ledger();
-        let message = get_last_block_message(&ledger.chain_id(), ledger.height());
-        let Some(mut aggregate) = context.coalition.add_votes(&message, self.overheard_sum) else { return };
+        if context.coalition.rng.random_ratio(1, 3) {
+            return turn.set_frame(Frame::ChallengeReport(Self::create_report(context)));
+        }
+        let (ledger, challenge_id) =
+            (context.node.chain().ledger(), context.node.get_challenge_id().unwrap_or_default());
+        let message = get_last_block_message(&ledger.chain_id(), ledger.height(), &challenge_id);
+        let overheard_sum = self.overheard_sum.filter(|(id, _)| *id == challenge_id).map(|(_, sum)| sum);
+        let Some(mut aggregate) = context.coalition.add_votes(&message, overheard_sum) else { return };
         if context.coalition.rng.random() {
             aggregate.signers = ledger.committee().members();
         }
         let requested_member = context.coalition.members.iter().choose(&mut context.coalition.rng);
         turn.set_frame(Frame::HeightProof(HeightProof { requested_member: requested_member.unwrap_or(0), aggregate }));
+    }
+
+    fn edit_plan(&mut self, _: &LeaderContext, coalition: &mut Coalition, plan: &mut Plan) {
+        for section in &mut plan.sections {
+            match (section, &self.first_challenge) {
+                (Section::Challenge(challenge), Some(first)) if coalition.rng.random() => *challenge = first.clone(),
+                (Section::Challenge(challenge), _) => {
+                    let count = coalition.rng.random_range(0..=challenge.nonces.len());
+                    challenge.nonces[..count].fill_with(|| coalition.rng.random())
+                }
+                _ => {}
+            }
+        }
     }
 }
 

@@ -92,6 +92,8 @@ impl Leader {
             fair_share: self.collector.get_fair_share(),
             ..step.plan
         };
+        step.plan.sections.extend(context.challenge.clone().map(Section::Challenge));
+        self.announce_continuation(context, &mut step.plan);
         let coverage = self.select_coverage(context, &mut step.plan);
         policy.edit_plan(context, &mut step.plan);
         if let Some(plan) = self.shorten_plan(context, &step.plan) {
@@ -141,11 +143,13 @@ impl Leader {
         step
     }
 
-    /// Returns whether a node without a window in `plan` needs neither its claim nor its certificate.
+    /// Returns whether a node without a window in `plan` needs none of its claim, its challenge and its certificate.
     pub(super) fn is_private(&self, context: &Context, plan: &Plan) -> bool {
         // The next proposal repeats a certificate only if that notarizes a block.
         let is_repeated = context.ballot.is_some_and(|ballot| ballot.get_new_block().is_some());
-        plan.claim.is_none() && (plan.certificate.is_none() || is_repeated && !self.is_expiry_near(context))
+        plan.claim.is_none()
+            && plan.find_challenge().is_none()
+            && (plan.certificate.is_none() || is_repeated && !self.is_expiry_near(context))
     }
 
     /// Gives `plan` the relays that reach its audience, and sizes its repair for them (rule D5).

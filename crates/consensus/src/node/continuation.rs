@@ -20,7 +20,7 @@ impl Node {
     /// Returns the plan from which a continuation with `start` takes its other fields, if one may start then.
     fn find_continued_plan(&self, start: GridTime) -> Option<Plan> {
         let Schedule { plan, end, .. } = self.grid.plan.as_ref().filter(|plan| plan.is_obeyed())?.schedule();
-        if plan.find_inline_proposal().is_some() && (0..=MAX_CONTINUATION_DELAY_US).contains(&(start - *end)) {
+        if plan.is_continuable() && (0..=MAX_CONTINUATION_DELAY_US).contains(&(start - *end)) {
             return Some(plan.clone());
         }
         // This node still needs the chunks for the next proposal. Without a proposal it accepts no further continuation.

@@ -1,54 +1,112 @@
 //! Exchanges the signatures that a disk which may be old needs before an early vote (rule R6).
 
 use rand::Rng;
+use slotledger_crypto::{Aggregate, NodeIndex};
 
 use super::jobs::Computed;
 use super::state::Node;
 use crate::statement::get_last_block_message;
 use crate::timing::SLOT_US;
-use crate::wire::{Frame, HeightProof};
+use crate::voting::height_proofs::HeightStatement;
+use crate::wire::{Challenge, ChallengeId, ChallengeReport, Frame, HeightProof, Plan};
 
 impl Node {
-    /// A signature stays valid for its height, so a node gives none while the ledger grows.
+    /// A signature stays valid for its height and its challenge, so a node gives none while the ledger grows.
     fn may_exchange_height_proofs(&self) -> bool {
         let progress_time = self.health.quorum_time().max(self.health.commit_time());
         self.is_member() && self.count_slots_since(progress_time) > self.timing.get_service_slots()
     }
 
     /// A laggard signs the others' height, since it may need a checkpoint, which only a running ledger serves.
-    fn update_proof_height(&mut self) {
-        self.height_proofs.set_height(self.chain.height().max(self.network_height.confirmed_height()));
+    fn update_proof_statement(&mut self) {
+        let height = self.chain.height().max(self.network_height.confirmed_height());
+        self.height_proofs.set_statement(height, self.challenges.get_id());
     }
 
     /// Returns the frame for an owner window, if one is due. Any member can start the exchange, so the frame replaces
-    /// only a heartbeat, except at a node that awaits a depot and at a laggard, which has no spare window.
+    /// only a heartbeat, unless this node awaits a depot or no peer has repeated its signature yet.
     pub(super) fn build_height_proof(&mut self, replaces_heartbeat: bool) -> Option<Frame> {
         if !self.may_exchange_height_proofs() {
             return None;
         }
-        self.update_proof_height();
-        let ledger = self.chain.ledger();
-        let is_waiting = !self.mempool.recovery().list_awaited_depots(ledger).is_empty();
-        let signers = self.height_proofs.signers();
-        let is_repeated = signers.contains(self.signer.index);
-        let is_urgent = is_waiting || self.is_lagging() && !signers.is_empty() && !is_repeated;
-        let is_due = if replaces_heartbeat { !is_urgent && !signers.is_empty() } else { is_urgent };
-        let probability = if is_repeated { 0.4 } else { 0.8 };
-        (is_due && self.rng.random_bool(probability))
-            .then(|| self.height_proofs.build_proof(ledger, &self.signer, &mut self.rng).map(Frame::HeightProof))?
+        let is_waiting = !self.mempool.recovery().list_awaited_depots(self.chain.ledger()).is_empty();
+        if is_waiting {
+            self.challenges.request_signatures(self.signer.index, &mut self.rng, self.now);
+        }
+        if !self.challenges.is_requested(&self.timing, self.now) {
+            return None;
+        }
+        self.update_proof_statement();
+        let has_challenge = self.challenges.get_id().is_some();
+        let is_repeated = self.height_proofs.signers().contains(self.signer.index);
+        let is_trusted = self.challenges.is_from_plan() || has_challenge && self.is_lagging();
+        let is_urgent = is_waiting || is_trusted && !is_repeated;
+        let is_unlisted = is_waiting && !self.challenges.is_fresh();
+        let (probability, report_share) = match (is_repeated, is_unlisted) {
+            (true, true) => (0.9, 1.0),
+            (true, false) => (0.7, 0.15),
+            (false, true) => (0.9, 0.5),
+            (false, false) => (0.9, 0.05),
+        };
+        if is_urgent == replaces_heartbeat || !self.rng.random_bool(probability) {
+            return None;
+        }
+        if !has_challenge || self.rng.random_bool(report_share) {
+            return Some(Frame::ChallengeReport(self.challenges.build_report(is_waiting, &mut self.rng)));
+        }
+        self.height_proofs.build_proof(self.chain.ledger(), &self.signer, &mut self.rng).map(Frame::HeightProof)
+    }
+
+    /// Returns the challenge under which this node signs its height.
+    pub fn get_challenge_id(&self) -> Option<ChallengeId> {
+        self.challenges.get_id()
+    }
+
+    /// Returns the challenge for this leader's next plan, if one is due.
+    pub(super) fn select_challenge(&self) -> Option<Challenge> {
+        self.may_exchange_height_proofs().then(|| self.challenges.select_challenge(&self.timing, self.now))?
+    }
+
+    pub(super) fn record_challenge(&mut self, plan: &Plan, is_obeyed: bool) {
+        if let Some(challenge) = plan.find_challenge() {
+            self.challenges.record_plan(challenge, is_obeyed, &self.timing, self.now);
+        }
+    }
+
+    pub(super) fn handle_challenge_report(&mut self, owner: NodeIndex, mut report: ChallengeReport) {
+        if self.may_exchange_height_proofs() {
+            report.nonces.retain(|&(node, _)| self.chain.ledger().committee().members().contains(node));
+            self.challenges.record_report(owner, &report, &self.timing, self.now);
+        }
     }
 
     pub(super) fn handle_height_proof(&mut self, HeightProof { requested_member, aggregate }: HeightProof) {
-        self.update_proof_height();
+        self.update_proof_statement();
         self.height_proofs.record_request(requested_member);
-        if self.may_exchange_height_proofs() && !aggregate.signers.is_subset(&self.height_proofs.signers()) {
+        let awaited_depots = self.mempool.recovery().list_awaited_depots(self.chain.ledger());
+        let is_awaited = !aggregate.signers.intersection(&awaited_depots).is_empty();
+        let current_id =
+            self.challenges.get_id().filter(|_| !aggregate.signers.is_subset(&self.height_proofs.signers()));
+        let fresh_ids = self.challenges.fresh_ids().iter().copied().filter(|&id| is_awaited && Some(id) != current_id);
+        let challenge_ids = Vec::from_iter(current_id.into_iter().chain(fresh_ids));
+        if self.may_exchange_height_proofs() && !challenge_ids.is_empty() {
             let (signer, ledger, height) =
                 (self.signer.clone(), self.chain.ledger().clone(), self.height_proofs.height());
             self.outbox.request_job(self.now + 10 * SLOT_US, move || {
-                let message = get_last_block_message(&ledger.chain_id(), height);
-                let is_valid = signer.scheme.verify_aggregate(ledger.committee().public_keys(), &message, &aggregate);
-                Computed::HeightProof(is_valid.then_some((height, aggregate)))
+                let challenge_id = challenge_ids.into_iter().find(|challenge_id| {
+                    let message = get_last_block_message(&ledger.chain_id(), height, challenge_id);
+                    signer.scheme.verify_aggregate(ledger.committee().public_keys(), &message, &aggregate)
+                });
+                Computed::HeightProof(
+                    challenge_id.map(|challenge_id| (HeightStatement { height, challenge_id }, aggregate)),
+                )
             });
         }
+    }
+
+    /// Applies a verified sum of signatures on `statement`.
+    pub(super) fn apply_height_proof(&mut self, statement: HeightStatement, aggregate: Aggregate) {
+        let is_fresh = self.challenges.fresh_ids().contains(&statement.challenge_id);
+        self.height_proofs.add_aggregate(statement, is_fresh, aggregate);
     }
 }

@@ -98,7 +98,7 @@ impl Core for Node {
             Computed::Segment(segment) => self.apply_segment(*segment),
             Computed::Proof(proof) => self.apply_proof(proof),
             Computed::HeightProof(proof) => {
-                proof.into_iter().for_each(|(height, aggregate)| self.height_proofs.add_aggregate(height, aggregate))
+                proof.into_iter().for_each(|(statement, aggregate)| self.apply_height_proof(statement, aggregate))
             }
             Computed::NeighborList(list) => {
                 list.into_iter().for_each(|(owner, signed)| self.apply_neighbor_list(owner, *signed))

@@ -19,6 +19,7 @@ use crate::election::leadership::Support;
 use crate::mempool::sealer::Sealed;
 use crate::outbox::Outbox;
 use crate::voting::ballot::{Ballot, ProposalError};
+use crate::voting::height_proofs::HeightStatement;
 use crate::voting::tally::Summation;
 use crate::wire::{Bid, Draw, Plan, SignedNeighborList};
 
@@ -40,7 +41,7 @@ pub enum Computed {
     Proof(VerifiedProof),
     Download(Box<Downloader>, Box<SegmentOutcome>),
     /// Signatures that their signers have no block after this height.
-    HeightProof(Option<(u64, Aggregate)>),
+    HeightProof(Option<(HeightStatement, Aggregate)>),
     /// A member that has signed another result for the mismatch.
     OtherResult(Option<(Mismatch, NodeIndex)>),
     /// A list, with the owner that has sent it.

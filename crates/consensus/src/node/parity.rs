@@ -109,7 +109,7 @@ impl Node {
         if let Some(round) = round.filter(|round| !round.code.is_small() && round.code.lacks_covered_chunk()) {
             round.has_failed = true;
             let start = round.plan_start;
-            self.grid.peers.record_parity_failure(start);
+            self.grid.peers.record_parity_shortfall(start);
         }
     }
 

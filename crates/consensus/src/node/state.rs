@@ -39,6 +39,7 @@ use crate::signer::Signer;
 use crate::survey::Survey;
 use crate::timing::{HostSpeed, SLOT_US, Slot, Timing};
 use crate::voting::ballot::Ballot;
+use crate::voting::challenges::Challenges;
 use crate::voting::early_vote::EarlyVoteTimer;
 use crate::voting::height_proofs::HeightProofs;
 use crate::voting::proposals::Proposals;
@@ -62,6 +63,8 @@ pub(super) struct GridState {
     pub(super) censorship: CensorshipMonitor,
     pub(super) peers: Peers,
     pub(super) plan: Option<ActivePlan>,
+    /// The start of the last plan that was no continuation.
+    pub(super) signed_plan_start: GridTime,
     pub(super) own_term: Option<Box<OwnTerm>>,
     /// The slot until which this node repeats the latest certificate in its owner window.
     pub(super) repetition_end: Slot,
@@ -92,6 +95,7 @@ impl GridState {
             censorship: CensorshipMonitor::default(),
             peers: Peers::new(now),
             plan: None,
+            signed_plan_start: GridTime::default(),
             own_term: None,
             repetition_end: 0,
             gateways: NodeSet::new(),
@@ -124,6 +128,7 @@ pub struct Node {
     pub(super) early_vote: EarlyVoteTimer,
     pub(super) committee_trust: CommitteeTrust,
     pub(super) height_proofs: HeightProofs,
+    pub(super) challenges: Challenges,
     pub(super) proposals: Proposals,
     pub(super) candidacy: Candidacy,
     pub(super) mempool: Mempool,
@@ -205,6 +210,7 @@ impl Node {
             early_vote: EarlyVoteTimer::new(now),
             committee_trust,
             height_proofs: HeightProofs::default(),
+            challenges: Challenges::default(),
             proposals: Proposals::default(),
             candidacy: Candidacy::new(index, now),
             mempool,

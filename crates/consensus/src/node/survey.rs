@@ -19,7 +19,11 @@ impl Node {
             Frame::Heartbeat(report, _) if !report.has_complaint && !report.progress.is_lagging() => true,
             // A gateway, which alone can pass on the parts of a side valley, sends hardly any heartbeat.
             Frame::NeighborList(_) => true,
-            Frame::Vote(..) | Frame::ExtendedVote(..) | Frame::HeightProof(_) | Frame::Result(_) => false,
+            Frame::Vote(..)
+            | Frame::ExtendedVote(..)
+            | Frame::HeightProof(_)
+            | Frame::ChallengeReport(_)
+            | Frame::Result(_) => false,
             _ => self.count_slots_since(self.health.quorum_time()) > LONG_STALL_SLOTS,
         };
         (can_wait && self.sends_survey)

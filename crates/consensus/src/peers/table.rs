@@ -31,8 +31,10 @@ const MAX_SYMBOL_INTERVAL_US: i64 = 150_000;
 const MAX_TRANSFER_US: i64 = 1_000_000;
 /// A depot that asks for more bytes per round almost always has a request.
 const MIN_STEADY_BYTES: f32 = 12.0;
-/// More nodes do not all fail to decode one block's parity by bad luck.
+/// More nodes seldom fail to decode one block's parity by bad luck.
 const MAX_UNLUCKY_NODE_COUNT: usize = 2;
+/// Up to this many can, in a round in which some relays have missed the plan.
+const MAX_SHORTFALL_NODE_COUNT: usize = 12;
 
 /// What is known of one node.
 #[derive(Clone, Copy, Debug)]
@@ -477,6 +479,7 @@ impl Peers {
         }
         // Wrong parity is the likelier cause, and manifests work without parity.
         match has_parity && failure_count > MAX_UNLUCKY_NODE_COUNT {
+            true if failure_count <= MAX_SHORTFALL_NODE_COUNT => self.channel.record_parity_shortfall(end),
             true => self.channel.record_parity_failure(end),
             false => self.channel.record_manifest_failures(failure_count, end),
         }
@@ -499,6 +502,11 @@ impl Peers {
         if 8 * failed_nodes.len() > heard.len() {
             self.record_parity_failure(start);
         }
+    }
+
+    /// Records that this leader could not complete a large block from the parity of the plan at `start`.
+    pub fn record_parity_shortfall(&mut self, start: GridTime) {
+        self.channel.record_parity_shortfall(start);
     }
 
     /// Records that parity was wrong in the plan at `start`.

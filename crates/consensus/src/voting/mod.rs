@@ -2,6 +2,7 @@
 
 pub mod ballot;
 pub mod block_size;
+pub(crate) mod challenges;
 pub(crate) mod early_vote;
 pub(crate) mod height_proofs;
 pub(crate) mod proposals;

@@ -6,6 +6,7 @@
 //! a node index outside the ranges of `bounds`.
 
 mod bounds;
+mod challenge;
 mod codec;
 mod continuation;
 pub(crate) mod fields;
@@ -21,6 +22,7 @@ mod survey_part;
 mod symbols;
 
 pub use bounds::{MAX_HEIGHT, MAX_SEGMENT_INDEX, MAX_SLOT, Slot};
+pub use challenge::{Challenge, ChallengeId, ChallengeReport, Nonce};
 pub use codec::{WireError, decode, encode};
 pub use continuation::Continuation;
 pub use fields::Votes;

@@ -12,8 +12,13 @@ use crate::harness::{LEADER, PEERS, Script, TARGET, create_issue, create_key};
 
 /// Polls the target with `inline` under the identifier `id`. Returns whether it votes.
 fn poll_inline(script: &mut Script, inline: InlineProposal, id: ObjectId) -> bool {
+    run_poll(script, vec![Section::Inline(inline), Section::Continuable], id)
+}
+
+fn run_poll(script: &mut Script, mut sections: Vec<Section>, id: ObjectId) -> bool {
     let votes = Section::Votes { voters: [TARGET].into_iter().collect(), uses_owner_windows: false };
-    script.run_plan(Plan { proposal: Some(id), sections: vec![Section::Inline(inline), votes], ..Plan::default() });
+    sections.push(votes);
+    script.run_plan(Plan { proposal: Some(id), sections, ..Plan::default() });
     script.host.frames.iter().any(|frame| matches!(frame, Frame::Vote(..)))
 }
 
@@ -121,6 +126,8 @@ fn a_continuation_follows_only_a_poll_and_only_collects() {
     let create_sections = || vec![Section::Contention(2)];
     script.run_plan(Plan::default());
     assert_eq!(send_continuation(&mut script, 1, create_sections()), None, "the last plan was no poll");
+    assert!(run_poll(&mut script, vec![Section::Inline(inline.clone())], id));
+    assert_eq!(send_continuation(&mut script, 1, create_sections()), None, "the poll has announced no continuation");
     for (delay_slots, section) in [(4, Section::Contention(2)), (1, Section::KeepAlive(1)), (1, Section::Pause(1300))] {
         assert!(poll_inline(&mut script, inline.clone(), id));
         assert_eq!(send_continuation(&mut script, delay_slots, vec![section]), None);
@@ -148,7 +155,7 @@ fn deliver_signed_plan_after_poll(is_forged: bool) -> bool {
     let object = Encoder::new(ObjectKind::Plan, &encode(&SignedPlan { plan: plan.clone(), signature }), 40).unwrap();
     script.host.deliver_frame_at(time, &Frame::Symbol(object.encode_symbol(0)));
     if is_forged {
-        send_continuation(&mut script, 1, vec![Section::Contention(2)]);
+        assert!(send_continuation(&mut script, 1, vec![Section::Contention(2)]).is_some());
     }
     for index in 1..object.get_source_count() as u16 {
         script.host.deliver_frame(&Frame::Symbol(object.encode_symbol(index)));
@@ -162,9 +169,8 @@ fn a_signed_plan_may_follow_a_poll() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a forged continuation displaces a signed plan")]
 fn a_signed_plan_replaces_a_forged_continuation() {
-    assert!(deliver_signed_plan_after_poll(true), "known bug: a forged continuation displaces a signed plan");
+    assert!(deliver_signed_plan_after_poll(true));
 }
 
 /// Runs a plan with contention windows and grants for `depots`. Returns the target's chunks.

@@ -2,12 +2,14 @@
 
 use slotledger_consensus::encode_idle_voting_state;
 use slotledger_consensus::statement::get_last_block_message;
-use slotledger_consensus::wire::{Frame, Heartbeat, HeightProof, Position, Progress, Report};
+use slotledger_consensus::wire::{
+    Challenge, ChallengeReport, Frame, Heartbeat, HeightProof, Plan, Position, Progress, Report, Section,
+};
 use slotledger_core_api::Core;
 use slotledger_crypto::{Aggregate, NodeIndex};
 use slotledger_ledger::{CommitProof, CommitteeChange, Ledger};
 
-use crate::harness::{Disk, PEERS, Script, TARGET};
+use crate::harness::{Disk, Host, PEERS, Script, TARGET};
 use crate::voting::create_weight_change;
 use crate::{INELIGIBLE, STALE_ROUND};
 
@@ -125,21 +127,49 @@ fn create_legacy_disk(script: &Script) -> Disk {
     Disk { blocks, voting_state, vote_record: Some(Vec::new()), ..Disk::default() }
 }
 
-fn sign_last_block(script: &Script, signers: &[NodeIndex], ledger: &Ledger) -> Aggregate {
-    script.sign_aggregate(signers, &get_last_block_message(&ledger.chain_id(), ledger.height()))
+fn sign_last_block(script: &Script, signers: &[NodeIndex], ledger: &Ledger, challenge: &Challenge) -> Aggregate {
+    script
+        .sign_aggregate(signers, &get_last_block_message(&ledger.chain_id(), ledger.height(), &challenge.compute_id()))
+}
+
+fn publish_challenge(script: &mut Script, challenge: &Challenge) {
+    script.ensure_lease();
+    script.run_plan(Plan { sections: vec![Section::Challenge(challenge.clone())], ..Plan::default() });
+}
+
+/// Waits for a stall, and publishes a challenge. It has the target's nonce if the target awaits a depot.
+fn issue_challenge(script: &mut Script) -> Challenge {
+    let find_nonce = |host: &Host| {
+        host.frames.iter().find_map(|frame| match frame {
+            Frame::ChallengeReport(report) => report.nonces.iter().copied().find(|&(node, _)| node == TARGET),
+            _ => None,
+        })
+    };
+    script.host.frames.clear();
+    script.wait_for_stall();
+    if !list_awaited_depots(script).is_empty() {
+        script.host.wait_until(|host| find_nonce(host).is_some());
+    }
+    let (nodes, nonces) = find_nonce(&script.host).into_iter().unzip::<_, _, Vec<_>, _>();
+    let challenge = Challenge { nodes: nodes.into_iter().collect(), nonces };
+    publish_challenge(script, &challenge);
+    challenge
 }
 
 fn deliver_height_proof(script: &mut Script, owner: NodeIndex, aggregate: Aggregate) {
     script.host.deliver_as_owner(owner, &Frame::HeightProof(HeightProof { requested_member: TARGET, aggregate }));
 }
 
-/// Lets `peers` sign the target's last block, and waits for the stall that permits an early vote.
-pub fn report_equal_heights(script: &mut Script, peers: &[NodeIndex]) {
+/// Lets `peers` sign the target's last block, and waits for the stall that permits an early vote. Returns the
+/// challenge that they have signed.
+pub fn report_equal_heights(script: &mut Script, peers: &[NodeIndex]) -> Challenge {
+    let challenge = issue_challenge(script);
     for &peer in peers {
-        let aggregate = sign_last_block(script, &[peer], &script.get_ledger());
+        let aggregate = sign_last_block(script, &[peer], &script.get_ledger(), &challenge);
         deliver_height_proof(script, peer, aggregate);
     }
     script.wait_for_stall();
+    challenge
 }
 
 fn list_awaited_depots(script: &Script) -> Vec<NodeIndex> {
@@ -157,9 +187,9 @@ fn a_backup_of_both_directories_from_before_the_upgrade_does_not_vote_at_a_decid
     // The second start reads the voting state that the first has written in the current format.
     for round in [2, 3] {
         script.restart_into_stall();
-        report_equal_heights(&mut script, &PEERS[..2]);
+        let challenge = report_equal_heights(&mut script, &PEERS[..2]);
         assert_eq!(script.poll_notarize(&other, round), INELIGIBLE);
-        let aggregate = sign_last_block(&script, &PEERS[2..], &committed.ledger);
+        let aggregate = sign_last_block(&script, &PEERS[2..], &committed.ledger, &challenge);
         deliver_height_proof(&mut script, PEERS[2], aggregate);
         script.wait_for_stall();
         assert_eq!(script.poll_notarize(&other, round), INELIGIBLE);
@@ -178,7 +208,8 @@ fn an_unproven_disk_votes_early_once_each_member_is_heard_or_absent() {
             script.host.options.resume_height = (!is_legacy).then_some(height);
             script.host.options.absent = (evidence == "absent").then_some(last_peer).into_iter().collect();
             script.restart_into_stall();
-            let aggregate = sign_last_block(&script, &[last_peer], &script.get_ledger());
+            let challenge = issue_challenge(&mut script);
+            let aggregate = sign_last_block(&script, &[last_peer], &script.get_ledger(), &challenge);
             match evidence {
                 "direct" => deliver_height_proof(&mut script, last_peer, aggregate),
                 "relayed" => deliver_height_proof(&mut script, PEERS[0], aggregate),
@@ -205,9 +236,12 @@ fn a_hostile_member_cannot_speak_for_the_depot_with_a_later_block() {
     assert_eq!(script.poll_finalize(&committed, 1, None), Ok(()));
     script.host.disk = backup;
     script.restart_into_stall();
-    report_equal_heights(&mut script, &PEERS[..2]);
-    let forged = Aggregate { signers: PEERS.into_iter().collect(), ..sign_last_block(&script, &PEERS[..2], &ledger) };
-    let earlier = sign_last_block(&script, &PEERS, &Ledger::new(&script.host.genesis));
+    let challenge = report_equal_heights(&mut script, &PEERS[..2]);
+    let forged = Aggregate {
+        signers: PEERS.into_iter().collect(),
+        ..sign_last_block(&script, &PEERS[..2], &ledger, &challenge)
+    };
+    let earlier = sign_last_block(&script, &PEERS, &Ledger::new(&script.host.genesis), &challenge);
     for (owner, aggregate) in [(PEERS[0], forged), (PEERS[2], forged), (PEERS[2], earlier)] {
         deliver_height_proof(&mut script, owner, aggregate);
     }
@@ -218,21 +252,49 @@ fn a_hostile_member_cannot_speak_for_the_depot_with_a_later_block() {
     assert_eq!(list_awaited_depots(&script), [PEERS[2]]);
 }
 
-/// `PEERS[0]` has recorded the signatures of the upgrade's stall; see `journal/absent-depots.md`.
+/// `PEERS[0]` has recorded the challenge and the signatures of the upgrade's stall; see `journal/absent-depots.md`.
 #[test]
-#[should_panic(expected = "known bug: replayed signed heights permit a vote at a decided height")]
 fn a_replay_of_signed_heights_does_not_permit_a_vote_at_a_decided_height() {
     let mut script = Script::new();
     let (backup, ledger) = (create_legacy_disk(&script), script.get_ledger());
-    let recorded_aggregate = sign_last_block(&script, &PEERS, &ledger);
+    script.host.disk = backup.clone();
+    script.restart_into_stall();
+    let recorded_challenge = report_equal_heights(&mut script, &PEERS);
+    let recorded_aggregate = sign_last_block(&script, &PEERS, &ledger, &recorded_challenge);
     let [committed, other] = Script::create_siblings(&ledger);
     assert_eq!(script.poll_finalize(&committed, 1, None), Ok(()));
     script.host.disk = backup;
     script.restart_into_stall();
-    deliver_height_proof(&mut script, PEERS[0], recorded_aggregate);
+    for source in ["report", "recorded plan", "fresh plan", "recorded plan"] {
+        match source {
+            "report" => {
+                let report = ChallengeReport { id: Some(recorded_challenge.compute_id()), nonces: Vec::new() };
+                script.host.deliver_as_owner(PEERS[0], &Frame::ChallengeReport(report));
+            }
+            "recorded plan" => publish_challenge(&mut script, &recorded_challenge),
+            _ => assert_ne!(issue_challenge(&mut script), recorded_challenge),
+        }
+        deliver_height_proof(&mut script, PEERS[0], recorded_aggregate);
+        script.wait_for_stall();
+        assert_eq!(script.poll_notarize(&other, 2), INELIGIBLE, "{source}");
+        assert_eq!(list_awaited_depots(&script), PEERS, "{source}");
+    }
+}
+
+#[test]
+fn signatures_count_together_across_challenges_with_the_own_nonce() {
+    let mut script = Script::new();
+    script.host.disk = create_legacy_disk(&script);
+    script.restart_into_stall();
+    let mut challenge = report_equal_heights(&mut script, &PEERS[..2]);
+    challenge.nodes.insert(PEERS[0]);
+    challenge.nonces.push(challenge.nonces[0]);
+    publish_challenge(&mut script, &challenge);
+    assert_eq!(list_awaited_depots(&script), [PEERS[2]]);
+    let aggregate = sign_last_block(&script, &PEERS[2..], &script.get_ledger(), &challenge);
+    deliver_height_proof(&mut script, PEERS[2], aggregate);
     script.wait_for_stall();
-    let vote = script.poll_notarize(&other, 2);
-    assert_eq!(vote, INELIGIBLE, "known bug: replayed signed heights permit a vote at a decided height");
+    assert_eq!(script.poll_notarize(&Script::create_siblings(&script.get_ledger())[0], 1), Ok(()));
 }
 
 #[test]
@@ -242,8 +304,8 @@ fn a_node_signs_its_last_block_only_on_request_in_a_stall() {
         if is_stalled {
             script.wait_for_stall();
         }
-        let aggregate = sign_last_block(&script, &PEERS[..1], &script.get_ledger());
-        (0..15).filter(|_| is_requested).for_each(|_| deliver_height_proof(&mut script, PEERS[0], aggregate));
+        let report = Frame::ChallengeReport(ChallengeReport { id: Some([1; 16]), nonces: vec![(PEERS[0], [1; 4])] });
+        (0..15).filter(|_| is_requested).for_each(|_| script.host.deliver_as_owner(PEERS[0], &report));
         script.wait_for_stall();
         let has_signed = script.host.frames.iter().any(|frame| matches!(frame, Frame::HeightProof(_)));
         assert_eq!(has_signed, is_stalled && is_requested, "is_stalled: {is_stalled}, is_requested: {is_requested}");

@@ -98,7 +98,7 @@ impl Node {
             && !self.is_returning()
             && !(self.grid.leadership.is_ordered(slot) && self.is_left_behind(slot))
             && self.network_height.confirmed_height() <= self.chain.height() + max_lag_blocks
-            && self.mempool.recovery().may_vote(self.chain.ledger())
+            && self.mempool.recovery().may_lead(self.chain.ledger())
             && self.hears_enough_members(slot)
     }
 
