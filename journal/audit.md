@@ -157,3 +157,8 @@ Three machines are the fewest that can answer: one that keeps its power for the 
 | The migration of a small database takes 30 ms, and no loss of power can be aimed at that | `start-nodes --freeze-after` stops each node with SIGSTOP some writes into it. The loss then drops what it has not synced. |
 | Clients see no votes | Before each start, `node.votes` is decoded. Its height must reach every known block whose certificate has that node's signature. |
 | A loss that drops nothing proves nothing | Each start leaves an unsynced file, and the run fails unless later starts miss it. A rehearsal with SIGKILL failed in just that way. |
+
+### The question for an idle machine
+
+Does the audit of 150 processes keep its bounds on time when no other work delays a frame? On the loaded development machine, the runs of that size stalled,
+and the load could not be ruled out as the cause. One idle machine answers that.
