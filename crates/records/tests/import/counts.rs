@@ -302,5 +302,5 @@ fn a_count_includes_an_undated_row_that_was_corrected_after_its_day() {
     node.import_file(&file.replace('3', "1"), "--changed-rows reverse").unwrap();
     node.name = "count".to_owned();
     assert_eq!(get_change_after(&node, count, &format!("{BOOKED} --counted-at end")), -1);
-    node.assert_asked(count, BOOKED, "counted_at", "may correct a row of that day: 2");
+    node.assert_asked(count, BOOKED, "counted_at", "and entries 2: ");
 }

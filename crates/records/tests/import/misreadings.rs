@@ -280,11 +280,10 @@ fn a_return_is_not_dropped_for_the_word_total() {
 fn a_sum_of_bins_or_a_second_stack_does_not_set_the_stock() {
     let bins = "item,bin,counted\ndiesel,A,120\ndiesel,B,80\n";
     for bin in ["", "All bins", "both"] {
-        assert_refused(format!("{bins}diesel,{bin},200\n"), 4, "equals the sum of the others");
+        assert_refused(format!("{bins}diesel,{bin},200\n"), 4, "may be the sum of the others");
     }
     assert_entries(format!("{bins}diesel,Hall,200\n"), &["count diesel 400"]);
-    assert_entries(format!("{bins}diesel,,50\n"), &["count diesel 250"]);
-    assert_entries("item,bin,counted\ndiesel,A,0\ndiesel,,0\n", &["count diesel 0"]);
+    assert_refused(format!("{bins}diesel,,190\n"), 4, "may be the sum of the others");
 
     let stacks = "kind,item,qty,Date received\ncount,diesel,120,2027-02-02\ncount,diesel,80,2027-02-06\n";
     assert_refused(stacks, 3, "line 2 counts the same goods");

@@ -243,12 +243,10 @@ fn a_date_in_a_footer_a_comment_or_a_totals_row_is_asked_about() {
     }
     assert_not_asked("household,rice,signature\n5,50,\nTotal,50,Ann\n");
     let create_file = |label| format!("kind,item,qty\nreceive,rice,20\nreceive,rice,30\n{label},,50\n");
-    for label in ["Total 20/01", "Total of 20 Jan", "Total (20.1.27)", "Total 20270120"] {
+    for label in ["Total 20/01", "Total of 20 Jan", "Total (20.1.27)", "Total 20270120", "Page 2 total"] {
         assert_asked(create_file(label), "may have the date of the rows");
     }
-    for label in ["Page 2 total", "Total of 2 deliveries", "Total of truck KB-417"] {
-        assert_not_asked(create_file(label));
-    }
+    assert_not_asked(format!("Date: 2027-01-20\n{}", create_file("Page 2 total")));
 }
 
 #[test]

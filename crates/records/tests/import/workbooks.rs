@@ -188,11 +188,11 @@ fn text_in_strikethrough_is_refused() {
     ];
     let strike_cell =
         |row, column| build_workbook(&rows, |sheet| _ = sheet.set_cell_format(row, column, &struck).unwrap());
-    for (row, column) in [(0, 0), (1, 3), (2, 0), (2, 2), (2, 3)] {
+    for (row, column) in [(0, 0), (1, 3), (1, 4), (2, 0), (2, 2), (2, 3), (2, 4)] {
         assert_refused(strike_cell(row, column), u64::from(row) + 1, "has text in strikethrough");
     }
-    // An ignored cell, a blank one, and one of a cancelled row.
-    for (row, column) in [(1, 4), (2, 4), (2, 5), (3, 3)] {
+    // A blank cell, and one of a cancelled row.
+    for (row, column) in [(2, 5), (3, 3)] {
         assert_entries(strike_cell(row, column), &["receive diesel 700"]);
     }
     let write_runs = |column, format: &Format| {

@@ -123,8 +123,12 @@ fn merge_group(mut group: Vec<ImportedEntry>, header: &Header, messages: &mut Me
             messages.add_error(entry.line, message);
         }
     }
-    if let Some(entry) = find_sum_of_bins(&group, header) {
-        let message = "the row names no single bin and equals the sum of the others; remove it, or name its bin";
+    // OpenBoxes has a bin without a name, and no totals.
+    let names_no_bin = |entry: &&ImportedEntry| {
+        entry.bin.as_ref().is_none_or(|bin| split_words(bin).iter().any(|word| is_among(word, ALL_BINS_WORDS)))
+    };
+    if let Some(entry) = group.iter().find(names_no_bin).filter(|_| !header.is_openboxes && lines_by_bin.len() > 1) {
+        let message = "the row names no single bin, so it may be the sum of the others; remove it, or name its bin";
         messages.add_error(entry.line, message);
     }
     group.into_iter().reduce(|mut sum, part| {
@@ -132,20 +136,6 @@ fn merge_group(mut group: Vec<ImportedEntry>, header: &Header, messages: &mut Me
         messages.record_result(part.line, result);
         sum
     })
-}
-
-/// Returns the row of `group` that may be the total of the others. OpenBoxes has a bin without a name, and no totals.
-fn find_sum_of_bins<'a>(group: &'a [ImportedEntry], header: &Header) -> Option<&'a ImportedEntry> {
-    let get_quantity = |ImportedEntry { request, .. }: &ImportedEntry| {
-        let item = request.item.as_deref().and_then(|code| header.options.find_item(code));
-        request.quantity.as_ref().and_then(|it| split_count(it, item).ok()).map_or(0, |(number, _)| u128::from(number))
-    };
-    let total: u128 = group.iter().map(get_quantity).sum();
-    let names_no_bin = |entry: &ImportedEntry| {
-        entry.bin.as_ref().is_none_or(|bin| split_words(bin).iter().any(|word| is_among(word, ALL_BINS_WORDS)))
-    };
-    let has_bins = !header.is_openboxes && !group.iter().all(names_no_bin);
-    group.iter().find(|entry| has_bins && names_no_bin(entry) && total > 0 && 2 * get_quantity(entry) == total)
 }
 
 /// Returns `quantity` in base units, or without an `item` its number and its unit.

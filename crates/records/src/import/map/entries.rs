@@ -53,11 +53,15 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
     remove_repeated_goods(table, &mut entries, messages);
     let mut entries = merge_lines(merge_counts(entries, &file.cancelled_entries, header, messages), messages);
     entries.retain_mut(|entry| {
-        let catalog = header.options.catalog.as_ref();
-        let result = match entry.waybill_error {
-            None => validate_request(&mut entry.request, catalog),
-            Some(_) => validate_without_waybill(&mut entry.request, catalog),
-        };
+        // A confirmation or a return whose waybill is unknown is validated with a placeholder.
+        let counterparty = entry.request.counterparty;
+        if entry.waybill_error.is_some() {
+            (entry.request.counterparty, entry.request.waybill) = (Some(0), Some(0));
+        }
+        let result = validate_request(&mut entry.request, header.options.catalog.as_ref());
+        if entry.waybill_error.is_some() {
+            (entry.request.counterparty, entry.request.waybill) = (counterparty, None);
+        }
         messages.record_result(entry.line, result).is_some() && check_lot(entry, header, messages)
     });
     header.options.id_prefix.iter().for_each(|prefix| number_entries(&mut entries, prefix, &mut file));
@@ -218,14 +222,6 @@ fn take_lines(request: &mut EntryRequest) -> Option<Vec<LineRequest>> {
             lot: request.lot.take(),
         }])
     })
-}
-
-/// Validates a confirmation or a return whose waybill is unknown.
-fn validate_without_waybill(request: &mut EntryRequest, catalog: Option<&Catalog>) -> Result<(), String> {
-    let mut completed_request = EntryRequest { counterparty: Some(0), waybill: Some(0), ..request.clone() };
-    validate_request(&mut completed_request, catalog)?;
-    *request = EntryRequest { counterparty: request.counterparty, waybill: None, ..completed_request };
-    Ok(())
 }
 
 /// Applies the node's checks to `request`. With a catalog, also converts its quantities to base units.

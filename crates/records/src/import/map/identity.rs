@@ -13,7 +13,7 @@ use super::{
 use crate::import::read::{
     date::TimeOfDay,
     row::Row,
-    words::{hash_bytes, normalize_key, shorten_hash},
+    words::{hash_bytes, normalize_key},
 };
 
 pub(crate) const KOBO_ID_PREFIX: &str = "kobo/";
@@ -89,11 +89,7 @@ impl FileIdentity {
     pub(super) fn new(Table { header, file_hash, .. }: &Table) -> Self {
         let date_suffix = header.options.date.map(|date| format!("@{date}")).unwrap_or_default();
         Self {
-            hash: format!(
-                "{}-{}{date_suffix}",
-                shorten_hash(*file_hash),
-                &hash_bytes(header.options.source.as_bytes())[..8]
-            ),
+            hash: format!("{file_hash}-{}{date_suffix}", &hash_bytes(header.options.source.as_bytes())[..8]),
             column_hash: header.hash_names(),
             is_tally: header.layout == Layout::Tally,
             ..Self::default()
@@ -177,9 +173,10 @@ impl<'a> IdAssigner<'a> {
             return Ok(RowIds::default());
         };
         let text = header.get_cell(row, id_column).ok_or_else(|| format!("{id_column} is blank"))?;
+        let uuid = header.get_cell(row, Column::KoboRootUuid).or(header.get_cell(row, Column::KoboUuid));
         let mut kobo_ids = [
             header.parse_integer::<u64>(row, Column::KoboId)?.map(|number| format!("{KOBO_ID_PREFIX}{number}")),
-            get_kobo_uuid(header, row).map(|uuid| format!("{KOBO_UUID_PREFIX}{uuid}")),
+            uuid.map(|uuid| format!("{KOBO_UUID_PREFIX}{}", uuid.trim_start_matches(KOBO_UUID_PREFIX))),
         ];
         if let Some(id) = kobo_ids.iter().flatten().next().filter(|_| header.contains(Column::KoboParentIndex)) {
             let repeat_number = self.count_occurrence(id);
@@ -216,12 +213,6 @@ fn hash_fields(ImportedEntry { request: it, date, time, .. }: &ImportedEntry) ->
 fn format_stocktake_id(EntryRequest { after_sequence, item, lot, .. }: &EntryRequest) -> Option<String> {
     let lot_suffix = lot.as_ref().map(|lot| format!("/{lot}")).unwrap_or_default();
     Some(format!("stocktake-{}/{}{lot_suffix}", (*after_sequence)?, item.as_ref()?))
-}
-
-/// Returns the first UUID of a KoboToolbox submission, or else its current one.
-fn get_kobo_uuid<'r>(header: &Header, row: &'r Row) -> Option<&'r str> {
-    let uuid = header.get_cell(row, Column::KoboRootUuid).or(header.get_cell(row, Column::KoboUuid))?;
-    Some(uuid.strip_prefix(KOBO_UUID_PREFIX).unwrap_or(uuid))
 }
 
 /// Gives each of `entries` without an id its number after `prefix`.

@@ -4,7 +4,7 @@ use slotledger_ledger::EntryKind;
 
 use super::{
     columns::Column,
-    header::{Header, Layout, describe_strikethrough},
+    header::{Header, Layout},
     options::ImportOptions,
     titles::{check_titles, is_text},
     totals::remove_totals,
@@ -15,7 +15,7 @@ use crate::import::{
         csv_rows,
         number::{DecimalMark, split_quantity},
         row::{CellDisplay, Row, is_formula_error},
-        words::{is_among, normalize_key},
+        words::{hash_bytes, is_among, normalize_key},
         xlsx_rows,
     },
 };
@@ -42,7 +42,7 @@ pub(super) struct Table<'a> {
     pub cancelled_rows: Vec<Row>,
     pub totals_rows: Vec<Row>,
     /// A hash of every cell's letters and digits, so it does not depend on the file's format.
-    pub file_hash: blake3::Hash,
+    pub file_hash: String,
 }
 
 impl<'a> Table<'a> {
@@ -57,27 +57,18 @@ impl<'a> Table<'a> {
         }
         header.check_names()?;
         check_titles(&title_rows[..header.row_indexes.start], &header, messages);
-        let mut hasher = blake3::Hasher::new();
-        for row in &title_rows {
-            hasher.update(row.format_key().as_bytes());
-        }
+        let file_hash = hash_bytes(String::from_iter(title_rows.iter().map(Row::format_key)).as_bytes());
         let mut rows = title_rows.split_off(header.row_indexes.end);
+        for row in &title_rows {
+            messages.record_result(row.line, header.check_strikethrough(row));
+        }
         let name_row = title_rows.remove(header.row_indexes.start);
         title_rows.pop_if(|row| row.line > name_row.line);
-        let struck_names = name_row
-            .iter_struck_values()
-            .filter(|(index, _)| header.cells.get(*index).is_some_and(|cell| cell.is_read()));
-        struck_names.for_each(|(_, name)| messages.add_error(name_row.line, describe_strikethrough(name)));
         // Beside a column of statuses, such a rule shows what that column says.
         if name_row.may_be_struck && !header.contains(Column::Status) {
             let message = "a conditional format may strike out rows; delete those rows and that rule, or mark them \
                            cancelled in a column status";
             messages.add_error(name_row.line, message);
-        }
-        // Such a title may give the rows their date.
-        for row in &title_rows {
-            let struck_values = row.iter_struck_values().filter(|(_, value)| value.contains(char::is_numeric));
-            struck_values.for_each(|(_, value)| messages.add_error(row.line, describe_strikethrough(value)));
         }
         fill_merged_cells(&mut rows);
         let is_header = |row: &Row| row.values().eq(name_row.values()) || row.is_hashtag_row();
@@ -104,11 +95,11 @@ impl<'a> Table<'a> {
             let is_number = |cell| {
                 [DecimalMark::Point, DecimalMark::Comma].iter().any(|&it| split_quantity(cell, Some(it)).is_ok())
             };
-            let record = row.cells().filter(|cell| !is_number(cell)).collect();
+            let record = row.cells().filter(|cell| !is_number(cell) && options.find_item(cell).is_none()).collect();
             text_rows.push(Row { line: row.line, record, ..Row::default() });
         }
         rows.retain(|row| messages.record_result(row.line, header.check_cells(row)).is_some());
-        Ok(Self { header, title_rows, text_rows, rows, cancelled_rows, totals_rows, file_hash: hasher.finalize() })
+        Ok(Self { header, title_rows, text_rows, rows, cancelled_rows, totals_rows, file_hash })
     }
 
     /// Returns the one of `rows` that starts on `line`.

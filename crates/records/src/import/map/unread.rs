@@ -15,7 +15,7 @@ use super::{
 use crate::import::{
     messages::Messages,
     read::{
-        date::{may_contain_date, parse_date},
+        date::parse_date,
         row::Row,
         words::{has_waybill, hash_bytes, is_among, normalize_key, split_words},
     },
@@ -189,7 +189,7 @@ impl<'a> TextReader<'a> {
 
     /// Returns what the text in `row` may say about the rows. Fails if its label contradicts them.
     fn find_meaning(&self, row: &Row) -> Result<Option<String>, String> {
-        let Table { header, title_rows, rows, totals_rows, .. } = self.table;
+        let Table { header, title_rows, rows, .. } = self.table;
         let get_labelled = |rows, column| find_labelled_value(rows, column).map(|(_, value)| value);
         let own_depot =
             header.options.depot.as_ref().map(|depot| depot.index).filter(|_| header.layout != Layout::Register);
@@ -210,11 +210,7 @@ impl<'a> TextReader<'a> {
             let remedy = "add a column date, or save each part as a file of its own";
             return Err(format!("this title gives the rows under it another date; {remedy}"));
         }
-        // The label of a total often has other digits, as in `Page 2 total` or an item's code.
-        let has_date = match totals_rows.binary_search_by_key(&row.line, |it| it.line).is_ok() {
-            true => row.values().any(|(_, cell)| may_contain_date(cell) && header.options.find_item(cell).is_none()),
-            false => text.contains(char::is_numeric) && text.parse::<u16>().is_err(),
-        };
+        let has_date = text.contains(char::is_numeric) && text.parse::<u16>().is_err();
         let may_be_date = own_depot.is_some() && (self.has_undated_row || starts_section && date.is_none());
         Ok((self.find_unit(&text).map(|unit| format!("names the unit {unit}")))
             .or_else(|| (self.lacks_lots && names_lot(&text, header)).then(|| "may name a lot".to_owned()))

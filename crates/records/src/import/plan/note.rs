@@ -4,10 +4,7 @@
 use serde::{Deserialize, Serialize};
 use slotledger_ledger::EntryRequest;
 
-use super::{
-    source::{RowSource, format_json},
-    submission::Submission,
-};
+use super::{source::RowSource, submission::Submission};
 use crate::import::answers::SourceRule;
 
 /// The most links, and the most values of another list, in one part of a note. A node accepts 16 KiB.
@@ -83,7 +80,7 @@ impl ImportNote {
             base.distribute_values(&self.detached, MAX_VALUE_COUNT, |part| &mut part.detached),
             base.distribute_values(&self.attached, MAX_VALUE_COUNT, |part| &mut part.attached),
         ];
-        parts.iter().flatten().filter(|part| **part != base).map(format_json).collect()
+        parts.iter().flatten().filter(|part| **part != base).map(|part| serde_json::json!(part).to_string()).collect()
     }
 
     /// Returns copies of this note, each with up to `max_count` of `values` in the list that `get_list` selects.

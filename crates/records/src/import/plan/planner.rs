@@ -15,7 +15,7 @@ use super::{
         list_unmatched_lines,
     },
     sheets::{Scope, ask_for_source},
-    steps::{Step, StepBuilder, extract_line},
+    steps::{Step, extract_line},
     submission::{Submission, SubmissionState},
 };
 use crate::import::{
@@ -142,15 +142,14 @@ pub fn plan_import(input: PlanInput) -> Plan {
         plan.messages.add_notice(FIRST_LINE, format!("the file's source is {:?}", plan.source));
     }
     find_changed_lines(&mut claims, &scope, answers);
-    let builder = StepBuilder::new(file, &scope.name, input.submissions);
     let source_by = scope.rule.filter(|_| scope.rule != claims.history.get_rule(file));
-    plan.note = ImportNote { source: builder.create_file_source(), source_by, ..ImportNote::default() };
+    plan.note = ImportNote { source: scope.create_file_source(), source_by, ..ImportNote::default() };
     settle_unmatched_entries(&claims, &scope, input, &mut plan);
     settle_changed_rows(&mut claims, &scope, input, &mut plan);
     check_new_rows(&claims, depot, catalog, answers, &mut plan.messages);
-    plan.steps = builder.create_row_steps(&Vec::from_iter(claims.rows.iter().filter(|row| row.is_open())));
-    insert_reversals(&mut plan, &builder, input.submissions);
-    record_pairs(&claims, &scope, &builder, input, &mut plan);
+    plan.steps = scope.create_row_steps(&Vec::from_iter(claims.rows.iter().filter(|row| row.is_open())));
+    insert_reversals(&mut plan, &scope, input.submissions);
+    record_pairs(&claims, &scope, input, &mut plan);
     let has_correction = !plan.reversed_indexes.is_empty() || !plan.replaced_indexes.is_empty();
     for step in plan.steps.iter_mut().filter(|step| step.line.is_some() && step.get_date().is_none()) {
         step.source.may_replace = has_correction;
@@ -237,7 +236,7 @@ fn settle_changed_rows(claims: &mut Claims, scope: &Scope, input: PlanInput, pla
 }
 
 /// Lists the kept rows, and notes what a later import could not find out again.
-fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, input: PlanInput, plan: &mut Plan) {
+fn record_pairs(claims: &Claims, scope: &Scope, input: PlanInput, plan: &mut Plan) {
     let get_key = |booked: &BookedLine| (EntryKey::from(booked.submission), booked.line.index);
     for (row, booked) in claims.iter_pairs() {
         plan.kept_rows.push(KeptRow {
@@ -258,7 +257,7 @@ fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, input: Pl
                 entry: booked.submission.into(),
                 line_index: Some(booked.line.index),
                 id: row.entry.get_submission_id(),
-                source: builder.create_row_source(row.entry),
+                source: scope.create_row_source(row.entry),
                 request: Some(extract_line(&row.line)),
             });
         }
@@ -280,7 +279,7 @@ fn record_pairs(claims: &Claims, scope: &Scope, builder: &StepBuilder, input: Pl
 }
 
 /// Goods may have been issued from a wrong receipt, so its reversal follows the rows, unless one corrects its lot's expiry.
-fn insert_reversals(plan: &mut Plan, builder: &StepBuilder, submissions: &[Submission]) {
+fn insert_reversals(plan: &mut Plan, scope: &Scope, submissions: &[Submission]) {
     let is_deferred = |Submission { request, .. }: &&Submission| {
         let corrects_expiry = |step: &Step| {
             request.lot.is_some() && step.request.lot == request.lot && step.request.expires_on != request.expires_on
@@ -291,7 +290,7 @@ fn insert_reversals(plan: &mut Plan, builder: &StepBuilder, submissions: &[Submi
     let (last_entries, first_entries): (Vec<_>, Vec<_>) =
         plan.reversed_indexes.iter().rev().map(|&index| &submissions[index]).partition(is_deferred);
     let create_steps = |entries: Vec<&Submission>| {
-        Vec::from_iter(entries.into_iter().filter_map(|it| Some(builder.create_reversal(it.sequence?))))
+        Vec::from_iter(entries.into_iter().filter_map(|it| Some(scope.create_reversal(it.sequence?))))
     };
     plan.steps = [create_steps(first_entries), std::mem::take(&mut plan.steps), create_steps(last_entries)].concat();
 }

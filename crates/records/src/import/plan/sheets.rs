@@ -28,6 +28,8 @@ pub(super) struct Scope<'a> {
     pub rule: Option<SourceRule>,
     /// If the user has not stated the source, `name` and `sheets` are provisional.
     pub is_stated: bool,
+    /// The ids that the node has.
+    pub used_ids: FxHashSet<&'a str>,
 }
 
 impl<'a> Scope<'a> {
@@ -36,7 +38,8 @@ impl<'a> Scope<'a> {
         let history = &claims.history;
         let rule = answers.source_by.or(history.get_rule(file));
         let (name, stem) = (SourceName::new(given_name), given_name.to_owned());
-        let mut scope = Self { file, name, stem, sheets: BTreeSet::new(), rule, is_stated: true };
+        let used_ids = history.submissions.iter().map(|submission| submission.id.as_str()).collect();
+        let mut scope = Self { file, name, stem, sheets: BTreeSet::new(), rule, is_stated: true, used_ids };
         let entries = claims.rows.iter().map(|row| row.entry).chain(&file.cancelled_entries);
         let dates = BTreeSet::from_iter(entries.filter_map(|entry| entry.date));
         let ids = FxHashSet::from_iter(claims.rows.iter().filter(|row| row.has_id()).map(|row| &*row.entry.id));

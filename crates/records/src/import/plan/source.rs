@@ -65,7 +65,7 @@ impl RowSource {
 
     /// Returns the JSON that the node stores.
     pub fn format_json(&self) -> String {
-        format_json(self)
+        serde_json::to_string(self).expect("a source is representable in JSON")
     }
 
     pub(crate) fn has_columns_of(&self, file: &FileIdentity) -> bool {
@@ -93,8 +93,4 @@ impl SourceName {
         let hash = given_hash.map_or_else(|| hash_bytes(name.to_lowercase().as_bytes()), str::to_owned);
         Self { label: if name.len() <= MAX_LABEL_BYTES { name.to_owned() } else { format!("#{hash}") }, hash }
     }
-}
-
-pub(super) fn format_json(value: &impl Serialize) -> String {
-    serde_json::to_string(value).expect("a source or note is representable in JSON")
 }

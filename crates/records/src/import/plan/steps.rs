@@ -1,15 +1,15 @@
 //! Turns the new rows and the corrections of a file into entries with unused ids.
 
-use rustc_hash::FxHashSet;
 use slotledger_ledger::{Catalog, Date, EntryKind, EntryRequest, LineRequest};
 
 use super::{
     claims::RowLine,
     line::Line,
-    source::{RowSource, SourceName},
-    submission::{Submission, describe_request, get_request_date},
+    sheets::Scope,
+    source::RowSource,
+    submission::{describe_request, get_request_date},
 };
-use crate::import::map::identity::{FileIdentity, ImportedEntry};
+use crate::import::map::identity::ImportedEntry;
 
 /// The most bins of a count that its source has room for.
 const MAX_SOURCE_BIN_COUNT: usize = 8;
@@ -58,17 +58,7 @@ impl Step {
     }
 }
 
-pub(super) struct StepBuilder<'a> {
-    file: &'a FileIdentity,
-    name: &'a SourceName,
-    used_ids: FxHashSet<&'a str>,
-}
-
-impl<'a> StepBuilder<'a> {
-    pub fn new(file: &'a FileIdentity, name: &'a SourceName, submissions: &'a [Submission]) -> Self {
-        Self { file, name, used_ids: submissions.iter().map(|submission| submission.id.as_str()).collect() }
-    }
-
+impl Scope<'_> {
     /// Returns the part of a source that names the file.
     pub fn create_file_source(&self) -> RowSource {
         let (name, label) = (self.name.hash.clone(), Some(self.name.label.clone()));

@@ -128,15 +128,6 @@ pub(crate) fn find_date_order(column_name: &str) -> Option<DateOrder> {
     patterns.into_iter().find_map(|(pattern, date_order)| key.contains(pattern).then_some(date_order))
 }
 
-/// Returns whether `text` has a month's name beside a number, two numbers that are joined as in `20/01`, or a whole date.
-pub(crate) fn may_contain_date(text: &str) -> bool {
-    let is_number = |part: &&str| part.starts_with(char::is_numeric);
-    let is_date =
-        |word: &str| word.split(['-', '/', '.']).filter(is_number).count() > 1 || parse_date(word, None).is_ok();
-    let has_month = text.split(|character: char| !character.is_alphabetic()).any(|it| it.parse::<Month>().is_ok());
-    has_month && text.contains(char::is_numeric) || text.split([' ', '(', ':']).any(is_date)
-}
-
 fn split_parts(text: &str) -> Vec<&str> {
     text.split(['-', '/', '.', ',', ' ']).filter(|part| !part.is_empty() && part.parse::<Weekday>().is_err()).collect()
 }

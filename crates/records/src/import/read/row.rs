@@ -57,12 +57,6 @@ impl Row {
         self.number_indexes.extend(source.number_indexes.iter().filter(|&&index| index == cell_index));
     }
 
-    /// Iterates over the non-blank cells in strikethrough, each with its index.
-    pub fn iter_struck_values(&self) -> impl Iterator<Item = (usize, &str)> {
-        let displays = self.displays.iter().filter(|(_, display)| *display == CellDisplay::Struck);
-        displays.filter_map(|&(cell_index, _)| Some((cell_index, self.get_value(cell_index)?)))
-    }
-
     pub fn join_values(&self) -> String {
         self.values().map(|(_, value)| value).collect::<Vec<_>>().join(" ")
     }

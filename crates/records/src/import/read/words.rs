@@ -59,9 +59,5 @@ pub(crate) fn parse_keyword<T: Copy + ToString>(text: &str, keywords: &[T]) -> R
 }
 
 pub(crate) fn hash_bytes(bytes: &[u8]) -> String {
-    shorten_hash(blake3::hash(bytes))
-}
-
-pub(crate) fn shorten_hash(hash: blake3::Hash) -> String {
-    hash.to_hex()[..16].to_owned()
+    blake3::hash(bytes).to_hex()[..16].to_owned()
 }

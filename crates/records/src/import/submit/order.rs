@@ -39,8 +39,6 @@ pub struct StatedRequest {
     pub(super) is_unordered: bool,
     /// The committed entries whose side of this count the user must say.
     pub(super) unordered_sequences: Vec<u64>,
-    /// Those of them that may replace an earlier entry. The node takes such an entry to follow the count, and does not ask.
-    pub(super) replacement_sequences: Vec<u64>,
 }
 
 impl StatedRequest {
@@ -205,7 +203,6 @@ impl<'a> Timeline<'a> {
             uncounted_entries: Vec::new(),
             is_unordered: false,
             unordered_sequences: Vec::new(),
-            replacement_sequences: Vec::new(),
         };
         match step.request.kind {
             EntryKind::Count => self.order_count(&events[0], &mut stated),
@@ -300,7 +297,6 @@ impl<'a> Timeline<'a> {
         for (event, _) in events.iter().filter(|(_, is_before)| is_before.is_none()) {
             if let EntryReference::Sequence(sequence) = event.entry {
                 stated.unordered_sequences.push(sequence);
-                stated.replacement_sequences.extend(event.may_replace.then_some(sequence));
             }
         }
         let follows_all = !has_cut_off && events.iter().all(|(_, is_before)| is_before.or(default_side) == Some(true));

@@ -17,6 +17,8 @@ use crate::import::{
 const MAX_LISTED_ENTRY_COUNT: usize = 1500;
 /// The most entries that a question names for one count.
 const MAX_NAMED_ENTRY_COUNT: usize = 10;
+const ORDER_TEXT: &str = "Did the last count include the goods of these rows? If it included only some, answer no, and name \
+                          those with --counted-lines LINE,LINE.";
 
 /// What the node would do with an entry after the earlier ones of its series.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -88,18 +90,12 @@ pub fn prepare_series<E>(
         }
         let doubts = match &prediction {
             Prediction::Question(question) if matches!(question.code.as_str(), "counted_entries" | "count_cut_off") => {
-                Some(format!(": {}", question.text))
+                Some(format!("{}: {}", describe_sequences(&stated.unordered_sequences), question.text))
             }
             _ => stated.is_unordered.then(|| describe_sequences(&stated.unordered_sequences)),
         };
         if step.request.kind == EntryKind::Count {
-            let replacements = Vec::from_iter(stated.replacement_sequences.iter().map(u64::to_string)).join(", ");
-            let advice = if replacements.is_empty() {
-                ""
-            } else {
-                "\n    The answer also holds for these undated entries, which may correct a row of that day: "
-            };
-            unordered_counts.extend(doubts.map(|text| (step, format!("{text}{advice}{replacements}"))));
+            unordered_counts.extend(doubts.map(|text| (step, text)));
         } else if stated.is_unordered
             && stated.request.is_counted.is_none()
             && !matches!(prediction, Prediction::Question(_))
@@ -178,36 +174,19 @@ fn add_answer(request: &mut EntryRequest, question: &Question, step: &Step, answ
 
 /// Returns one question for all of `questions` that have the answers of the first.
 fn merge_questions(questions: &[(&Step, Question)]) -> Option<Question> {
-    let is_about_order =
-        |question: &Question| matches!(question.code.as_str(), "counted_goods" | "counted_reversal" | "counted_load");
-    let list_texts = |is_listed: &dyn Fn(&Question) -> bool| {
-        let listed_questions = questions.iter().filter(|(_, question)| is_listed(question));
-        format_list(
-            Vec::from_iter(listed_questions.map(|(step, it)| format!("{}: {}", step.describe(), it.text))).into_iter(),
-        )
+    let get_field = |question: &Question| match question.code.as_str() {
+        "counted_goods" | "counted_reversal" | "counted_load" => Some(("is_counted", ORDER_TEXT)),
+        "counted_by_receiver" => {
+            Some(("is_counted_by_receiver", "A count may include a load that goes back to its sender:"))
+        }
+        "newer_count" => Some(("is_newer_count", "These goods have another count:")),
+        _ => None,
     };
     let (_, first) = questions.first()?;
-    let (field, text) = match first.code.as_str() {
-        _ if is_about_order(first) => (
-            "is_counted",
-            format!(
-                "The last count may include the goods of these rows:{}\nDid it? If it included only some, answer no, and name \
-                 those with --counted-lines LINE,LINE.",
-                list_texts(&is_about_order)
-            ),
-        ),
-        "counted_by_receiver" => (
-            "is_counted_by_receiver",
-            format!(
-                "A count may include a load that goes back to its sender:{}",
-                list_texts(&|it| it.code == first.code)
-            ),
-        ),
-        "newer_count" => {
-            ("is_newer_count", format!("These goods have another count:{}", list_texts(&|it| it.code == first.code)))
-        }
-        _ => return Some(first.clone()),
-    };
+    let Some((field, introduction)) = get_field(first) else { return Some(first.clone()) };
+    let questions = questions.iter().filter(|(_, question)| get_field(question) == get_field(first));
+    let texts = Vec::from_iter(questions.map(|(step, question)| format!("{}: {}", step.describe(), question.text)));
+    let text = format!("{introduction}{}", format_list(texts.into_iter()));
     let answers = [("Yes", true), ("No", false)];
     Some(Question::new(&first.code, text, answers.map(|(label, value)| Answer::new(label, json!({field: value})))))
 }
