@@ -122,3 +122,44 @@ The remaining 820 lines would take nearly all of the following, by estimate. Eac
 | A waybill's reference | 70 |
 | A dry run without a catalog | 70 |
 | HXL | 45 |
+
+## One rule for sheets and versions
+
+The sections above left four guesses, and 29 questions a month for sheets without ids that arrive a day late. Each attempt had asked whether a file
+*resembles* an earlier one. But the sheet of the 9th and the sheet of the 8th with its date corrected are the same bytes, so no test of the file can
+be both silent and right. Something must be stated, and the only choice is how often.
+
+**Files of one source are versions of each other, and files of two sources are different events.** The user names the source of one file, or states once per
+layout what a correction keeps: an id, a date, the name, or the columns. Without either, every file but the depot's first asks, unless it shares an id.
+
+| Option | Result |
+|---|---|
+| Ask for every file | Right without any promise, at 29 questions a month. It stays as the answer for one file. |
+| The file name alone is the source | Exports reuse one name, and browsers number the copies of one sheet. Not built. |
+| Ask at the depot's first file too | A retry would never meet the question, but the first `import FILE` would fail. The question joins the one about unread columns instead. |
+| Spare files with ids, or with only counts | A retyped sheet keeps no id, and a count of the wrong item stays. No exception. |
+| A rule per layout | Chosen. 30 daily sheets ask once, whether they are imported 0, 1 or 3 days late. A file that breaks the stated rule needs `--source`. |
+
+Deleted with it: the comparison of shared quantities, the test of a file's first date against booking dates, the words that mark a version in a file name,
+the file's inode time, the hash of titles, and the guess which entries without a source a file may correct. Only two prompts remain between sources of one layout:
+a copy of a whole file, and an equal row of the same date.
+
+The random histories now retype ids, change columns and names, and reuse a sheet as the template of the next, also unchanged. Their user passes `--source` unasked only
+for a file that breaks that user's own rule. They found a source whose name changed between an import and its repetition, which asked twice (1 of 4,000). They also found a wrong stock
+(1 of 500) once the ledger doubted goods after a retracted entry: `is_counted` then held only for those goods, and not for an item that the correction added to a basket.
+Such a row now names the counts.
+
+## Size, again
+
+7,360 lines became 6,499. Each deletion turns a silent inference into a question or a refusal with a remedy.
+
+| Deletion | Lines, about | Price |
+|---|---|---|
+| The heuristics for sheets, and the importing host's notes | 300 | After a lost disk every host asks what only other hosts did before. Any file asks about the entries without a source until the answer `final`. |
+| The sums that told totals by item from a second section | 120 | A file without ids that repeats goods and a date under a total needs `--sections` |
+| The position of partly struck text; number formats with text between the digits; times such as `7am`; the relevance of a struck cell | 130 | The workbook is refused, or the time is asked for |
+| Content hashes that survive a new pack size, the ids of 0.2.0, the UTC dates of 0.3.0, aliases of KoboToolbox's ids | 140 | One question for such a file |
+| Choosing among waybills by the dates of their confirmations; recognizing a sum of bins by its figure | 45 | The row must name the waybill's number, or its bin |
+| Duplication, and the answers `stop` | 125 | None |
+
+HXL names, rows of units, merged cells, exponents and timestamps stay: deleting them would refuse files that have only one reading.

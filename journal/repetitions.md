@@ -87,3 +87,8 @@ handover was never booked. Now every row is entered. A row that matches a pendin
 
 Reports do not execute blocks, and the state forgets old periods, so the fact must be recorded at execution. A movement with the excess as its
 quantity would have changed every sum over movements, in the reports and in users' programs. The marker has quantity 0, and the API lists it apart.
+
+## The ordinary month's `downtime`
+
+The console's test of a month met this question twice. That was right for its history, and the history was no ordinary month: the node had run for seconds between equal supplies
+nine days apart. The test now adds a working day to the stopped node's stored running time, and meets only the two questions of its stocktakes.

@@ -52,3 +52,18 @@ has whole blocks, so a cursor is a height and a hash, and is valid at every node
 ## TLS
 
 rustls has deprecated its `ring` provider and ureq links `aws-lc-rs`, so the node uses that too.
+
+## The rate of use is a plain mean
+
+Leaving out the days without enough stock turned one issue of a whole delivery into a daily need (600,000 l for 20,000), and still counted the days with a remainder
+below a drum. No threshold separates those histories from true demand, so the inference is deleted, with the table `opening_stocks` and the scan of all stock at each midnight.
+Other use is now the issues of the observed days, divided by their number.
+
+That understates the need of a depot that was empty. Only its staff know that need, and they already state it in a request. An open request now is a lower bound of
+the depot's shortage, and leaves it no surplus. It is a bound and not a further need, because **Request** on a suggested transfer would otherwise double the shortage. The valley's total
+ignores requests, so no hostile depot can inflate it that way.
+
+| Rejected | Why |
+|---|---|
+| The rate between the first and the last issue | A distribution on two consecutive days reads as a daily need |
+| A stated monthly use per depot and item | A new entry kind and a new duty, for a figure that a request gives when it matters |
