@@ -66,7 +66,8 @@ def check_unknown_replies(history: History) -> Observations:
     """`unknown` answers only an entry that may have committed where the node cannot see it.
 
     Either the node lost its disk and the ledger has an equal entry above `first_tried_height`, or it has a gap that
-    holds entries of its depot and ends above the height that the client knew at its first try.
+    holds entries of its depot and ends above the height that the client knew at its first try. An issue to a
+    household that was pending on an old copy of a disk is not sent again, since an offline counter may have ended it.
     """
     depot_heights = defaultdict(list)
     for height, block in history.blocks.items():
@@ -80,7 +81,14 @@ def check_unknown_replies(history: History) -> Observations:
             is_orphan = history.is_disk_lost_between(depot, 0, exchange.received_s) and tried_height < heights[-1]
             own_gaps = [gap for gap in history.gaps[depot] if any(height in gap for height in depot_heights[depot])]
             may_be_skipped = any(tried_height < gap[-1] for gap in own_gaps)
-            yield is_orphan or may_be_skipped, f"{submission}: unknown, equal entries at {heights}, gaps {own_gaps}"
+            is_scan = bodies[0]["kind"] in ("issue", "basket") and "household" in bodies[0]
+            is_old_scan = is_scan and history.has_fault_between(
+                ("rollback",), depot, submission.exchanges[0].sent_s, exchange.received_s
+            )
+            yield (
+                is_orphan or may_be_skipped or is_old_scan,
+                f"{submission}: unknown, equal entries at {heights}, gaps {own_gaps}",
+            )
 
 
 def check_completion(history: History) -> Observations:
