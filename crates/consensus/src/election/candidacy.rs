@@ -115,8 +115,9 @@ impl Candidacy {
     /// Returns whether this node starts in `slot` of `vacancy` as a coordinator. It has one chance, since
     /// the nodes disagree on the start of an older vacancy.
     fn is_turn_due(&self, leadership: &Leadership, vacancy: &Vacancy, slot: Slot) -> bool {
-        let Some(delay_slots) =
-            leadership.find_reserved_delay(self.index).filter(|_| slot >= self.backoff_end && self.has_airtime())
+        // After a certified term's release, no leader can be hiding from this node.
+        let is_ready = slot >= self.backoff_end || vacancy.follows_lease && vacancy.cause == VacancyCause::Release;
+        let Some(delay_slots) = leadership.find_reserved_delay(self.index).filter(|_| is_ready && self.has_airtime())
         else {
             return false;
         };

@@ -18,8 +18,10 @@ pub struct Roster {
     online_nodes: NodeSet,
     /// Whether they are proven to censor, so that they have no turns.
     is_suspended: bool,
-    /// The coordinators that have led, the latest first.
+    /// The coordinators that have had a lease, the latest first. Nodes would disagree on trials, which few may have heard.
     last_leaders: Vec<NodeIndex>,
+    /// The coordinator of the latest lease or trial.
+    last_candidate: Option<NodeIndex>,
     /// The node that the current leader has named to succeed it, if that is a coordinator.
     successor: Option<NodeIndex>,
 }
@@ -46,19 +48,21 @@ impl Roster {
         !self.online_nodes.is_empty() && !self.is_suspended
     }
 
-    /// Records the current lease or trial.
-    pub fn record_tenure(&mut self, tenure: &Lease) {
+    /// Records the current lease if it `is_certified`, or else the current trial.
+    pub fn record_tenure(&mut self, tenure: &Lease, is_certified: bool) {
         self.successor = None;
         if self.contains(tenure.leader) {
-            self.last_leaders.retain(|&node| node != tenure.leader);
-            self.last_leaders.insert(0, tenure.leader);
-            self.successor = tenure.standby.map(|standby| standby.node);
+            (self.last_candidate, self.successor) = (Some(tenure.leader), tenure.standby.map(|standby| standby.node));
+            if is_certified {
+                self.last_leaders.retain(|&node| node != tenure.leader);
+                self.last_leaders.insert(0, tenure.leader);
+            }
         }
     }
 
     /// Returns the coordinators in the list's order, from the one after the last leader up to that leader.
     fn list_rotation(&self) -> impl Iterator<Item = NodeIndex> + '_ {
-        let last_index = self.coordinators.iter().position(|node| self.last_leaders.first() == Some(node));
+        let last_index = self.coordinators.iter().position(|node| self.last_candidate == Some(*node));
         let first_index = last_index.map_or(0, |index| index + 1);
         self.coordinators.iter().copied().cycle().skip(first_index).take(self.coordinators.len())
     }
@@ -66,12 +70,18 @@ impl Roster {
     /// Returns the coordinators that the last leader may name as its successor. The half that has led last is excluded,
     /// so that a hostile minority cannot pass the channel among itself.
     pub fn list_successors(&self) -> impl Iterator<Item = NodeIndex> + '_ {
-        let recent_leaders = &self.last_leaders[..self.last_leaders.len().min(self.online_nodes.len() / 2)];
-        self.list_rotation().filter(|node| !recent_leaders.contains(node))
+        self.list_rotation().filter(|&node| !self.is_recent_leader(node))
+    }
+
+    /// Returns whether `node` is the last candidate, or among the half of the coordinators that had a lease last.
+    fn is_recent_leader(&self, node: NodeIndex) -> bool {
+        let recent_count = self.online_nodes.len() / 2;
+        recent_count > 0 && self.last_candidate == Some(node)
+            || self.last_leaders.iter().take(recent_count).any(|&leader| leader == node)
     }
 
     /// Returns each candidate of a vacancy with the delay after which it may start, and the delay after the last. The
-    /// named successor is first. An offline coordinator delays no other. The `last_leader` has a
+    /// named successor is first, and the recent leaders are last. An offline coordinator delays no other. The `last_leader` has a
     /// turn only if it is alone, or it could keep the channel by hiding its blocks from the other coordinators.
     pub fn list_turns(&self, last_leader: Option<NodeIndex>) -> (Vec<(NodeIndex, Slot)>, Slot) {
         if self.is_suspended {
@@ -79,8 +89,7 @@ impl Roster {
         }
         let successor = self.list_successors().find(|&node| Some(node) == self.successor);
         let named_nodes = successor.into_iter().map(|node| (node, true));
-        let others = self
-            .list_rotation()
+        let others = (self.list_successors().chain(self.list_rotation().filter(|&node| self.is_recent_leader(node))))
             .filter(|&node| Some(node) != successor && (Some(node) != last_leader || self.online_nodes.len() <= 1));
         let (mut turns, mut delay_slots) = (Vec::new(), 0);
         for (node, is_expected) in named_nodes.chain(others.map(|node| (node, self.online_nodes.contains(node)))) {

@@ -164,7 +164,7 @@ impl Leadership {
                 let min_slots = Pace::new(lease.pace, &self.timing).get_min_remaining_slots();
                 let min_end = if is_in_force { now.slot() + min_slots } else { 0 };
                 term.tenure = Lease { end: lease.end.max(term.tenure.end).max(min_end), ..lease };
-                self.roster.record_tenure(&lease);
+                self.roster.record_tenure(&lease, true);
                 term.work.1 += self.round_slots + self.extension_slots * 3 / 4;
                 if term.notice_end.is_none() && now.slot() > term.work.0 + self.timing.get_short_term_slots() {
                     term.work = (now.slot(), PERIOD_SLOTS);

@@ -177,7 +177,7 @@ impl Leadership {
             && self.is_certified_before(&tenure)
             && !self.is_contested();
         self.fallback.record_term(tenure.leader, tenure.start);
-        self.roster.record_tenure(&tenure);
+        self.roster.record_tenure(&tenure, self.lease.is_some_and(|(lease, _)| lease.is_same_term(&tenure)));
         let had_starved_depots = self.term.is_some_and(|term| term.has_starved_depots);
         if self.is_certified_before(&tenure) {
             self.starvation_term_count =
