@@ -19,8 +19,10 @@ pub enum Ending {
     Overrun,
     /// It fell silent, or released the channel after slow rounds.
     Unproven,
-    /// It released the channel.
+    /// It released the channel while depots waited.
     Adequate,
+    /// It released the channel after serving every depot, in rounds as slow as liars can make an honest leader's.
+    Slow,
     /// It released the channel after rounds at full pace.
     Good,
     /// It released the channel after a long term without a complaint.
@@ -38,6 +40,10 @@ pub fn is_promotion_due(lease: &Lease, ending: Ending) -> bool {
 pub fn select_standby(lease: &Lease, ending: Ending) -> Option<Standby> {
     if is_promotion_due(lease, ending) {
         return Some(Standby { node: lease.leader, recall_count: 0 });
+    }
+    if ending == Ending::Slow && is_promotion_due(lease, Ending::Good) {
+        // Without a standby, one hostile term in three is followed by another. The next leader that serves replaces it.
+        return Some(Standby { node: lease.leader, recall_count: MAX_RECALL_COUNT });
     }
     let standby = lease.standby?;
     if standby.node != lease.leader || ending >= Ending::Adequate {
@@ -92,6 +98,16 @@ mod tests {
         assert_eq!(select_standby(&lease, Ending::Adequate), None);
         assert!(!is_choice_plausible(&LEASE, Ending::Good, false, &TRIAL, promoted));
         assert!(!is_choice_plausible(&lease, Ending::Overrun, false, &TRIAL, promoted));
+    }
+
+    #[test]
+    fn slow_leader_is_the_standby_only_until_another_has_served() {
+        let standby = select_standby(&Lease { standby: None, ..LEASE }, Ending::Slow);
+        assert_eq!(standby.map(|standby| standby.node), Some(LEASE.leader));
+        assert!(is_choice_plausible(&Lease { standby: None, ..LEASE }, Ending::Adequate, false, &TRIAL, standby));
+        let select_node = |ending| select_standby(&Lease { standby, ..TRIAL }, ending).map(|standby| standby.node);
+        assert_eq!([Ending::Overrun, Ending::Slow].map(select_node), [Some(LEASE.leader), Some(TRIAL.leader)]);
+        assert_eq!(select_standby(&LEASE, Ending::Slow), Some(STANDBY));
     }
 
     #[test]

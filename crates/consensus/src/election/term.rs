@@ -84,6 +84,7 @@ impl Term {
         match 100 * self.work.1 / slot.saturating_sub(self.work.0).max(1) {
             _ if is_long && self.notice_end.is_none() => Ending::Proven,
             GOOD_WORK_PERCENT.. if !self.has_unserved_depots => Ending::Good,
+            ADEQUATE_WORK_PERCENT.. if !self.has_unserved_depots => Ending::Slow,
             ADEQUATE_WORK_PERCENT.. => Ending::Adequate,
             _ => Ending::Unproven,
         }

@@ -21,7 +21,10 @@ impl Leadership {
         let Some(vacancy) = self.get_vacancy(slot).filter(|_| self.vacancy.is_none()) else { return };
         self.vacancy = Some(vacancy);
         if vacancy.follows_lease {
-            self.fallback.set_deadline(Some(vacancy.get_open_slot() + self.timing.get_service_slots()));
+            // A coordinator may hide a whole turn from this node, and the order would then disturb the next one's trial.
+            let hidden_slots =
+                if vacancy.reserved_slots > 0 { self.get_pace(0).get_turn_slots(&self.timing) } else { 0 };
+            self.fallback.set_deadline(Some(vacancy.get_open_slot() + hidden_slots + self.timing.get_service_slots()));
         }
         if matches!(vacancy.cause, VacancyCause::Expiry | VacancyCause::Complaint) {
             self.record_ending(Ending::Overrun);
@@ -201,10 +204,14 @@ impl Leadership {
 
     /// Returns whether a lottery at `now` might disturb a leader or the standby.
     pub fn is_traffic_dense(&self, now: GridTime) -> bool {
-        // A node that has missed a whole election also stays out of the next, on whose start it would disagree.
-        let has_missed_term =
-            self.vacancy.is_some_and(|vacancy| self.traffic.get_dense_slot() > vacancy.start + 2 * PERIOD_SLOTS);
-        self.is_busy(now) || has_missed_term && now.slot() < self.traffic.get_dense_slot() + 3 * PERIOD_SLOTS
+        // A node that has missed a whole term also stays out of the next election, on whose start it would disagree,
+        // and of the coordinators' turns before it.
+        let dense_slot = self.traffic.get_dense_slot();
+        self.is_busy(now)
+            || self.vacancy.is_some_and(|vacancy| {
+                dense_slot > vacancy.start + 2 * PERIOD_SLOTS
+                    && now.slot() < dense_slot + vacancy.reserved_slots + 3 * PERIOD_SLOTS
+            })
     }
 
     /// Returns whether the lent time was busy within a period before `slot`.
