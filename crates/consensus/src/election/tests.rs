@@ -299,3 +299,32 @@ fn successor_that_was_named_before_an_election_delays_no_returning_coordinator()
     assert!(leadership.adopt_lease(Lease { leader: 6, start: 480, end: 560, ..LEASE }, GridTime::of_slot(490)));
     assert_eq!(leadership.find_reserved_delay(4), Some(0));
 }
+
+#[test]
+fn nodes_agree_on_the_turns_after_a_lease_although_only_some_have_heard_the_trial_before_it() {
+    let list_delays = |has_heard_trial: bool| {
+        let mut leadership = create_coordinated_follower(1);
+        assert!(!has_heard_trial || offer_claim(&mut leadership, 1, 8, 402));
+        let standby = Some(Standby { node: 1, recall_count: 0 });
+        let lease = Lease { term: 8, leader: 2, start: 440, end: 600, standby, ..LEASE };
+        assert!(leadership.adopt_lease(lease, GridTime::of_slot(470)));
+        [1, 3, 4, 0, 2].map(|node| leadership.find_reserved_delay(node))
+    };
+    assert_eq!([true, false].map(list_delays), [[Some(0), Some(36), Some(48), Some(60), None]; 2]);
+}
+
+#[test]
+fn coordinator_does_not_regain_the_channel_through_the_trial_of_its_accomplice() {
+    let mut leadership = create_coordinated_follower(4);
+    assert!(offer_claim(&mut leadership, 4, 8, 402));
+    assert_eq!(leadership.find_next_leader(), Some(1));
+}
+
+#[test]
+fn node_from_which_a_coordinator_hides_its_turn_stays_out_of_the_next_turns() {
+    let mut leadership = create_coordinated_follower(2);
+    leadership.update(402);
+    (410..=560).for_each(|slot| leadership.record_frame(GridTime::of_slot(slot), 30_000));
+    assert_eq!([660, 680].map(|slot| leadership.is_traffic_dense(GridTime::of_slot(slot))), [true, false]);
+    assert_eq!([700, 720].map(|slot| leadership.is_ordered(slot)), [false, true]);
+}
