@@ -2,7 +2,7 @@
 
 use slotledger_core_api::{PeerProblem, State, Status, SubmissionNumber, SubmitError};
 use slotledger_http_api::DateJump;
-use slotledger_ledger::{Catalog, EncodedEntry, ItemHistory, RuleAnnouncer};
+use slotledger_ledger::{Catalog, EncodedEntry, ItemHistory, Ledger, RuleAnnouncer};
 
 use crate::calendar::{Calendar, HostClock, LedgerState, PendingEntry, Review};
 use crate::lag::LagMonitor;
@@ -46,6 +46,15 @@ impl BootState {
             download: store.get_download()?,
             abandoned_tickets: generated.iter().map(|pending| pending.ticket).collect(),
         })
+    }
+
+    /// Gives up the pending scans if the disk, whose state is `ledger`, may be a restored one. A scan may have been withdrawn
+    /// since, and its withdrawal would not find it at another position.
+    pub fn abandon_restored_scans(&mut self, ledger: &Ledger, offline: OfflineState) {
+        if offline.awaits_resend && ledger.has_had_offline_counter() {
+            let scans = self.pending_entries.extract_if(.., |(_, entry)| entry.is_scan());
+            self.abandoned_tickets.extend(scans.map(|(ticket, _)| ticket));
+        }
     }
 }
 

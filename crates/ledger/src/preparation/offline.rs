@@ -55,6 +55,15 @@ pub enum OfflineRefusal {
 /// The entry to queue, or why there is none.
 pub type OfflineVerdict = Result<EncodedEntry, OfflineRefusal>;
 
+impl EncodedEntry {
+    /// Returns whether the entry is a household's issue whose goods leave only after its commit. The offline counter can
+    /// withdraw it until then.
+    pub fn is_scan(&self) -> bool {
+        matches!(self.decode(), Entry::Issue(Issue { beneficiary: Beneficiary::Household(_), .. }))
+            && self.get_occurred_on().is_none()
+    }
+}
+
 impl OfflinePreview {
     /// Returns the empty queue of `depot` after `ledger`, on the depot's own `date`.
     pub fn new(ledger: &Ledger, depot: NodeIndex, date: Date) -> Self {
@@ -92,9 +101,7 @@ impl OfflinePreview {
             self.next_number = self.next_number.max(tag.number.saturating_add(1));
         }
         match (entry.decode(), tag.map(|tag| tag.withdrawal)) {
-            (Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), .. }), None)
-                if entry.get_occurred_on().is_none() =>
-            {
+            (Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), .. }), _) if entry.is_scan() => {
                 self.waiting_scans.push(WaitingScan { ticket: acceptance.ticket, sequence, card });
             }
             // Generated entries may have committed since the withdrawal, and have then raised the scan's number.

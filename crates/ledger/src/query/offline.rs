@@ -21,6 +21,11 @@ impl Ledger {
         OfflinePolicy { collection: settings.collection, is_enabled: settings.is_enabled }
     }
 
+    /// Returns whether officers have ever enabled the offline counter.
+    pub fn has_had_offline_counter(&self) -> bool {
+        self.create_executor().get_offline_settings().has_ever_been_enabled()
+    }
+
     /// Returns the last date on which a node with this state may serve offline.
     pub fn get_last_offline_date(&self) -> Date {
         self.date().add_days(MAX_OFFLINE_DAYS)

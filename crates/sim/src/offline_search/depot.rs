@@ -51,7 +51,10 @@ impl Depot {
         record: Option<(OfflineState, SubmissionNumber)>,
         boot_id: u64,
     ) -> Self {
-        let Ok(BootState { pending_entries, is_last_sender, abandoned_tickets, .. }) = BootState::load(&disk);
+        let (Ok(mut boot_state), Ok(last_ticket)) = (BootState::load(&disk), disk.get_last_ticket());
+        let offline = OfflineState::restore(record, last_ticket);
+        boot_state.abandon_restored_scans(&ledger, offline);
+        let BootState { pending_entries, is_last_sender, abandoned_tickets, .. } = boot_state;
         WriteBatch { abandoned_tickets, ..WriteBatch::default() }
             .write_to(&mut disk, &mut ledger.committee().clone())
             .unwrap();
@@ -60,7 +63,7 @@ impl Depot {
         let (public_key, reviewed_dates) =
             (ledger.committee().public_keys()[usize::from(index)], ledger.date()..=ledger.date());
         let Ok(view) = View::load(&disk, ledger, index, public_key);
-        replica.offline = OfflineState::restore(record, view.last_ticket);
+        replica.offline = offline;
         let (boot_entry, recorded_ticket) = (Some(EncodedEntry::boot(boot_id)), view.last_ticket);
         Self { index, replica, view, disk, public_key, queue, boot_entry, recorded_ticket, reviewed_dates }
     }
@@ -160,11 +163,6 @@ impl Depot {
     pub fn find_state(&self, id: &str) -> Option<SubmissionState> {
         let Ok(submission) = self.disk.find_submission(id);
         submission.map(|submission| submission.state)
-    }
-
-    pub fn list_pending_ids(&self) -> Vec<String> {
-        let Ok(submissions) = self.disk.get_pending_submissions();
-        submissions.into_iter().filter_map(|submission| submission.id).collect()
     }
 
     pub fn is_idle(&self) -> bool {

@@ -83,10 +83,6 @@ struct World {
     scans: BTreeMap<String, Handover>,
     /// By the id of an offline reversal, that of its scan.
     withdrawn_ids: BTreeMap<String, String>,
-    /// The entries that were pending on a restored disk, and no longer on the one that it replaced.
-    restored_scan_ids: Vec<String>,
-    /// The scans whose withdrawal was rejected.
-    missed_scan_ids: Vec<String>,
     /// The number of applied copies of each offline entry.
     booking_counts: BTreeMap<String, usize>,
     counts: BTreeMap<String, usize>,
@@ -116,8 +112,6 @@ impl World {
             may_lose_devices: seed % 4 >= 2,
             scans: BTreeMap::new(),
             change_entries: Vec::new(),
-            missed_scan_ids: Vec::new(),
-            restored_scan_ids: Vec::new(),
             is_traced: std::env::var_os("TRACE_EVENTS").is_some(),
             withdrawn_ids: BTreeMap::new(),
             booking_counts: BTreeMap::new(),
@@ -179,7 +173,6 @@ impl World {
             ));
             if let Some(rejection) = execution.outcomes[index].rejection() {
                 self.count_event(&format!("rejected: {}", rejection.code()));
-                self.missed_scan_ids.extend(id.and_then(|id| self.withdrawn_ids.get(&id).cloned()));
                 continue;
             }
             let is_marked =
@@ -197,15 +190,13 @@ impl World {
                     Entry::Issue(Issue { beneficiary: slotledger_ledger::Beneficiary::Household(card), lines }),
                     Some(id),
                 ) => {
-                    // A restored disk may have the scan, and not the withdrawal that has already committed.
-                    self.withdrawn_ids.retain(|_, scan_id| *scan_id != id || !self.missed_scan_ids.contains(&id));
                     let (day, quantity) = (self.day, lines[0].quantity);
                     let scan = Handover {
                         depot,
                         card,
                         day,
                         quantity,
-                        may_overdraw: self.restored_scan_ids.contains(&id),
+                        may_overdraw: false,
                         is_lost: false,
                         is_too_late: false,
                         is_marked,
@@ -376,10 +367,7 @@ impl World {
                 ("power cuts", depot.take_backup(), Some(depot.get_record()))
             }
         };
-        let pending_ids = depot.list_pending_ids();
         self.depots[index] = Depot::boot(index as NodeIndex, disk, record, self.create_id());
-        let restored_ids = self.depots[index].list_pending_ids().into_iter().filter(|id| !pending_ids.contains(id));
-        self.restored_scan_ids.extend(restored_ids);
         self.count_event(name);
         self.trace_event(format_args!("depot {index}: {name}"));
         if name == "lost disks" && self.may_lose_devices {

@@ -13,8 +13,7 @@ pub struct Handover {
     pub card: u64,
     pub day: u16,
     pub quantity: u64,
-    /// Whether the offline counter gave it while the last policy that its depot knew was `any_depot`, or it is
-    /// a scan that had ended and that a backup has brought back.
+    /// Whether the offline counter gave it while the last policy that its depot knew was `any_depot`.
     pub may_overdraw: bool,
     /// Whether a disk and the device that held it were both lost before it committed.
     pub is_lost: bool,

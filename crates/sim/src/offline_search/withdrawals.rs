@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use slotledger_http_api::Role;
 use slotledger_replica::{ClosedReason, Refusal, SubmissionState};
 
-use super::{Depot, HOUSEHOLD_COUNT, OPENING_STOCK, World, create_genesis};
+use super::{Backup, Depot, HOUSEHOLD_COUNT, OPENING_STOCK, World, create_genesis};
 
 /// The request of a household whose home is not depot 0.
 fn create_issue() -> Value {
@@ -14,6 +14,13 @@ fn create_issue() -> Value {
 impl World {
     /// Returns a world in which depot 0 has lost `receipt_count` receipts, a scan and its withdrawal, which a device keeps.
     fn create_with_lost_withdrawal(receipt_count: u64) -> Self {
+        let (mut world, _) = Self::create_with_withdrawal(receipt_count);
+        world.replace_disk();
+        world
+    }
+
+    /// Returns a world in which depot 0 has queued those entries, and its disk from before the withdrawal.
+    fn create_with_withdrawal(receipt_count: u64) -> (Self, Backup) {
         let mut world = Self::new(&create_genesis(), 0);
         world.start_day(0);
         world.apply_operation(json!({"update": {"set_collection": {"policy": "any_depot"}}}));
@@ -23,12 +30,12 @@ impl World {
             world.submit_request(0, receipt).unwrap();
         }
         let (clock, (scan_id, _)) = (world.get_clock(), world.submit_request(0, create_issue()).unwrap());
+        let backup = world.depots[0].take_backup();
         world.depots[0].review_state(false, clock);
         let Depot { replica, view, .. } = &mut world.depots[0];
         replica.open_offline_counter(view, clock).unwrap();
         world.submit_request(0, json!({"kind": "reverse", "target_id": scan_id, "is_offline": true})).unwrap();
-        world.replace_disk();
-        world
+        (world, backup)
     }
 
     fn replace_disk(&mut self) {
@@ -74,4 +81,14 @@ fn withdrawal_that_is_resent_after_two_lost_disks_reverses_no_later_issue() {
     world.sites[0].kept_entries = kept_entries;
     world.drain_queues();
     assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK - 1);
+}
+
+#[test]
+fn restored_backup_does_not_commit_a_withdrawn_scan() {
+    let (mut world, backup) = World::create_with_withdrawal(0);
+    world.replace_disk();
+    world.drain_queues();
+    world.depots[0] = Depot::boot(0, backup, None, world.create_id());
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK);
 }

@@ -19,7 +19,7 @@ use crate::{
 };
 
 impl OfflineSettings {
-    pub(super) fn has_ever_been_enabled(&self) -> bool {
+    pub fn has_ever_been_enabled(&self) -> bool {
         self.is_enabled || self.disabling.is_some()
     }
 }
