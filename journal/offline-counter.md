@@ -100,3 +100,6 @@ Seed 95129's wrong stock was the known case: after a lost disk, a visitor's issu
 
 Two more paths lead to the same position. A withdrawal that finds nothing consumes its tag, or a second lost disk would repeat it. One from a
 device that turns up after the supervisor's statement is not sent.
+
+Of 2,800 further seeds, one failed (210384): a restored backup sent a withdrawn scan again, at a position that its withdrawal did not name. The
+search had exempted restored scans, but only in one order of events. A restored disk now ends its scans as `unknown`, and both exemptions are deleted.

@@ -93,7 +93,7 @@ fn genesis_file_round_trips_and_detects_edits() {
     let first_key = json!(genesis)["nodes"][0]["public_key"].clone();
     assert_eq!(first_key, hex::encode(create_key(0).public_key().to_bytes()));
     for (pointer, value, expected_cause) in [
-        ("/version", json!(5), "version 5"),
+        ("/version", json!(99), "version 99"),
         ("/quorum", json!(4), "quorum does not match"),
         ("/items/0/household_limit", json!(51), "chain_id does not match"),
         ("/items/0/period_days", json!(null), "must be given together"),
