@@ -103,3 +103,5 @@ device that turns up after the supervisor's statement is not sent.
 
 Of 2,800 further seeds, one failed (210384): a restored backup sent a withdrawn scan again, at a position that its withdrawal did not name. The
 search had exempted restored scans, but only in one order of events. A restored disk now ends its scans as `unknown`, and both exemptions are deleted.
+Seed 220067 was a fault of the model. It excused an unmarked excess 31 days after the handover, but collections expire 31 days after their own
+date, which may be the first of the period. The ledger had marked that handover as unchecked. The model now requires that mark, exactly from then on.

@@ -175,15 +175,17 @@ impl World {
                 self.count_event(&format!("rejected: {}", rejection.code()));
                 continue;
             }
-            let is_marked =
-                execution.movements.iter().any(|it| (it.entry_index, it.kind) == (index, MovementKind::OverAllowance));
+            let has_marker = |kind| execution.movements.iter().any(|it| (it.entry_index, it.kind) == (index, kind));
+            let is_marked = has_marker(MovementKind::OverAllowance);
             match (entry.decode(), id) {
                 (_, Some(id)) if entry.get_offline_tag().is_some() => {
                     *self.booking_counts.entry(id.clone()).or_default() += 1;
                     if let Some(handover) = self.truth.handovers.get_mut(&id) {
                         assert_eq!(entry.get_occurred_on(), Some(self.genesis_ledger.date().add_days(handover.day)));
                         handover.is_marked = is_marked;
-                        handover.is_too_late = self.day > handover.day + 31;
+                        let period_start = handover.day - handover.day % PERIOD_DAYS;
+                        handover.is_too_late = has_marker(MovementKind::UncheckedAllowance);
+                        assert_eq!(handover.is_too_late, self.day > period_start + 31, "unchecked: {handover:?}");
                     }
                 }
                 (

@@ -17,7 +17,7 @@ pub struct Handover {
     pub may_overdraw: bool,
     /// Whether a disk and the device that held it were both lost before it committed.
     pub is_lost: bool,
-    /// Whether it committed more than 31 days later, when the ledger may have deleted the collections of its period.
+    /// Whether the ledger has marked it as unchecked, because its period began over 31 days before its commit.
     pub is_too_late: bool,
     /// Whether the ledger has marked it as beyond the allowance.
     pub is_marked: bool,
