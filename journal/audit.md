@@ -162,3 +162,38 @@ Three machines are the fewest that can answer: one that keeps its power for the 
 
 Does the audit of 150 processes keep its bounds on time when no other work delays a frame? On the loaded development machine, the runs of that size stalled,
 and the load could not be ruled out as the cause. One idle machine answers that.
+
+### Losses of power: the answer
+
+Yes. One run upgraded ten nodes from `b89946e` to `80b95849` at 10 entries/s, on three virtual machines with two cores each. It passed every check in 53,882 requests.
+
+| Count | |
+|---|---|
+| 89 | Losses of a node's power. Each dropped the unsynced control file. |
+| 23, 4, 9, 53 | Of those: before the migration, within its transaction, between its commit and the end of that start, and later |
+| 4,442 | Entries. None was lost or applied twice, and no node forgot one of the 354 that were pending in a loss. |
+| 554 | Offline entries, 155 of them queued in a loss. Each was still on its disk, and no node asked for a resend. |
+| 89 | Vote records, each of which reached its node's last known signature in a certificate |
+| 21 s | The longest time from the return of a quorum to the next commit |
+
+The virtual disks tear no 4 KiB block and honour `fsync`, and the ledger had under 100 blocks at its migration. An SD card may do worse.
+
+### The full runs
+
+Each had 150 processes on one machine, three honest coordinators, 40 entries/s for about 300 s, 30% loss and the policy `home_depot`.
+
+| Build | Machine | Entries | Safety checks | Late / under the deadline | p50, p99, maximum (s) | Late catch-ups | First commit after the kill of all (s) |
+|---|---|---|---|---|---|---|---|
+| `b8c59e74` | Overloaded | 12,917 | Passed | 1,228 / 11,169 | 21.6, 77.6, 334 | 3 of 55 | 30.8 |
+| `80b95849` | Idle | 12,126 | Passed | 698 / 9,660 | 18.8, 75.4, 333 | 4 of 48 | 37.4 |
+
+An earlier trial on the overloaded machine stalled for 80 s after the kill of all, with 3,500 pending entries and no attacker. Each coordinator spent its term collecting them.
+
+| Failure of `80b95849` | Observation |
+|---|---|
+| 679 late entries | 16 attackers of eight strategies met 32 returning nodes. Three blocks in a row took 18 to 25 s, and the coordinator changed with nearly each. No scenario had combined coordinators with mixed attackers. |
+| Nodes that were cut off for 54 s needed 246 s | They had missed a change of the link key, and another followed. They got four of seven blocks in 81 s. The kill of all came 3 s before their limit and excused them, so it now comes 6 s later. |
+| 19 entries took 300 s | Such nodes left `catching_up` for `no_quorum` while the others committed, and so accepted entries. |
+
+Three failures were the auditor's own. The model lacked the wait after a reversed registration. The checker rejected the documented `stale` replies of suspended and of lagging nodes.
+And it expected the guaranteed rate at a depot whose airtime the officers' files had used up; that depot now gets no other load.

@@ -70,7 +70,8 @@ class FullCluster(LocalCluster):
             self.run_fault("rollback", cut_off[0::4], 0.50, 0.51, copy_share=0.46),
             self.run_fault("wipe", cut_off[1::4], 0.50, 0.51),
             self.run_fault("crash", cut_off[2::4], 0.46, 0.48),
-            self.run_fault("crash", list(range(self.node_count)), 0.80, 0.82),
+            # With a load of 300 s, this follows the limit for the catch-up of those depots.
+            self.run_fault("crash", list(range(self.node_count)), 0.82, 0.84),
             self.run_officers(),
         )
 
