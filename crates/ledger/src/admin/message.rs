@@ -45,7 +45,7 @@ pub(crate) enum AdminMessage<'a> {
     Readiness(NodeSet),
 }
 
-/// One officer's signature on a [`Publication`].
+/// One officer's signature on a [`super::Publication`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Approval {
     pub publisher: NodeIndex,

@@ -7,10 +7,10 @@ use slotledger_crypto::NodeIndex;
 
 use crate::{Card, Category, CollectionPolicy, Date, RecipientKind, UtcOffset};
 
-/// The first rule version with [`Operation::Update`].
+/// The first rule version with [`crate::Operation::Update`].
 pub const UPDATE_RULE_VERSION: u32 = 3;
 
-/// A change of the fields that are not `None`. Each variant has the name of the [`Operation`] that sets all fields.
+/// A change of the fields that are not `None`. Each variant has the name of the [`crate::Operation`] that sets all fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[strum(serialize_all = "snake_case")]
@@ -101,7 +101,7 @@ pub enum Update {
     },
 }
 
-/// The fields of an [`Item`] to change. A pack of size 0 is removed.
+/// The fields of an [`crate::Item`] to change. A pack of size 0 is removed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 #[allow(missing_docs, reason = "the fields are those of Item")]

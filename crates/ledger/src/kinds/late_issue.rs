@@ -19,7 +19,7 @@ use crate::{
 pub struct LateIssue {
     /// Who received the goods.
     pub beneficiary: Beneficiary,
-    /// 1 to [`MAX_BASKET_LINES`] lines.
+    /// 1 to [`crate::MAX_BASKET_LINES`] lines.
     pub lines: Vec<Line>,
     /// The date of the handover, which selects the ration period.
     pub issued_on: Date,

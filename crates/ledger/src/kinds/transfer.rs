@@ -31,7 +31,7 @@ pub struct Transfer {
 /// Several lines move into transit on one waybill, whose number is the entry's sequence number.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Convoy {
-    /// 1 to [`MAX_WAYBILL_LINES`] lines.
+    /// 1 to [`crate::MAX_WAYBILL_LINES`] lines.
     pub lines: Vec<Line>,
     /// The destination depot.
     pub counterparty: NodeIndex,

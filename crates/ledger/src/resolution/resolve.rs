@@ -8,7 +8,7 @@ use crate::{
 
 impl Ledger {
     /// Resolves the codes, units and cards of `request` and encodes the entry. It asks no question, so an entry that needs
-    /// an answer is rejected in its block; a node uses [`Ledger::prepare_entry`].
+    /// an answer is rejected in its block; a node uses [`crate::QueuePreview::prepare_entry`].
     pub fn resolve_request(&self, request: &EntryRequest) -> Result<EncodedEntry, RequestError> {
         // Before rule version 3 these entries have no such field, and `import` sets it for a whole file.
         if matches!(request.kind, EntryKind::Count | EntryKind::Return)

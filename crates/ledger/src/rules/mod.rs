@@ -100,9 +100,9 @@ pub(crate) struct Executor<'a> {
     rejected_operation: Option<(OperationResult, Decision)>,
     /// The depots whose node a bundle of this block has evicted, and whose later entries it thus could not undo.
     pub evicted_depots: NodeSet,
-    /// In a [`RegisterHistory`], the operations that the executing entry is known to have authorized.
+    /// In a [`crate::RegisterHistory`], the operations that the executing entry is known to have authorized.
     pub replayed_proposals: Option<Vec<Proposal>>,
-    /// The changes of members that officers have undone, for a [`RegisterHistory`].
+    /// The changes of members that officers have undone, for a [`crate::RegisterHistory`].
     pub undone_changes: Vec<ChangeId>,
 }
 

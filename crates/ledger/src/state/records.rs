@@ -121,9 +121,9 @@ impl CardHash {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DepotRecord {
     pub next_sequence: u64,
-    /// The memory that the depot's [`UndoRecord`]s are charged.
+    /// The memory that the depot's [`super::UndoRecord`]s are charged.
     pub undo_log_bytes: usize,
-    /// No [`UndoRecord`] has a lower sequence number. Eviction starts here, past the records that the block deleted.
+    /// No [`super::UndoRecord`] has a lower sequence number. Eviction starts here, past the records that the block deleted.
     pub undo_log_start: u64,
     /// The index and last index of the fragment that continues the depot's incomplete operation.
     pub expected_fragment: Option<(u8, u8)>,

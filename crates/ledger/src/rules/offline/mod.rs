@@ -1,6 +1,6 @@
 //! The offline counter: the officers' policies, and the depots' acknowledgements.
 //!
-//! A depot may serve its home households from a committed state for [`MAX_OFFLINE_DAYS`] after that state's date. Every
+//! A depot may serve its home households from a committed state for [`crate::MAX_OFFLINE_DAYS`] after that state's date. Every
 //! change applies at once, but no other depot serves the persons concerned while that depot may still do so.
 
 mod entitlements;
