@@ -36,6 +36,8 @@ pub(crate) struct Leader {
     pub(super) claim: Claim,
     /// The committed height at which the leader got its lease, or the current one until then.
     pub(super) first_height: u64,
+    /// The height that the other nodes seemed to have when the trial started.
+    pub(super) network_height: u64,
     pub(super) poll: Option<Poll>,
     /// Whether `poll` still asks for votes.
     pub(super) is_polling: bool,
@@ -93,10 +95,11 @@ pub(crate) struct Leader {
 
 impl Leader {
     /// `era` is the least that this node's own votes allow.
-    pub fn new(claim: Claim, era: u16, peers: &Peers, seed: [u8; 32]) -> Self {
+    pub fn new(claim: Claim, era: u16, network_height: u64, peers: &Peers, seed: [u8; 32]) -> Self {
         Self {
             claim,
             first_height: 0,
+            network_height,
             poll: None,
             is_polling: false,
             poll_base: Default::default(),

@@ -198,8 +198,11 @@ impl Leader {
             return Step { plan, proposal: None, kind: StepKind::Elect };
         }
         let intent = self.proposer.get_intent(context);
-        // A candidate that follows a failure first needs a lease.
-        let is_settled = context.leadership.is_certified() || context.is_handover();
+        let ahead_count = context.filter_by_progress(|progress| matches!(progress, Progress::Ahead(_))).len();
+        let is_any_voter_ahead = ahead_count > context.ledger().committee().max_faulty();
+        // A candidate that follows a failure first needs a lease. One that lags would collect for the wrong parent.
+        let is_settled = context.leadership.is_certified()
+            || context.is_handover() && !is_any_voter_ahead && context.chain.height() >= self.network_height;
         let is_overdue = self.is_block_overdue(context);
         let may_serve = is_settled && intent != Intent::Amend && !is_overdue && !self.has_backlog(context);
         let is_renewal_due = self.is_renewal_due(context);
@@ -218,9 +221,7 @@ impl Leader {
             self.add_service(context, &mut planner);
         }
         // An honest voter has a block that the leader lacks, so the next poll follows the fetch of that block.
-        let ahead_count = context.filter_by_progress(|progress| matches!(progress, Progress::Ahead(_))).len();
-        let is_fetching =
-            ahead_count > context.ledger().committee().max_faulty() && self.pass_count < 3 && !planner.is_empty();
+        let is_fetching = is_any_voter_ahead && self.pass_count < 3 && !planner.is_empty();
         let poll = self.poll.as_mut().filter(|poll| self.is_polling && poll.count_missing_votes() > 0 && !is_fetching);
         let copies = poll.map(|poll| poll.select_retries(context, &self.reach, &mut self.rng));
         let polled = copies.as_ref().map(|copies| copies.first().copied().unwrap_or_default());
