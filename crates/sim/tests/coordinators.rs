@@ -140,16 +140,7 @@ fn status_names_the_hostile_coordinator_and_its_predecessors_skip_it() {
     let (leaders, counts) = play_hostile_coordinator(1);
     let count_terms = |node| leaders.iter().filter(|&&leader| leader == node).count();
     assert!(2 * count_terms(0) < count_terms(3), "{leaders:?}");
-    assert!(counts[1..].iter().all(|&count| count < counts[0]), "{counts:?}");
-}
-
-#[test]
-#[should_panic(expected = "known bug: unclear suspicion")]
-fn a_third_of_the_honest_nodes_suspect_the_hostile_coordinator() {
-    for seed in 1..=20 {
-        let (_, counts) = play_hostile_coordinator(seed);
-        assert!(counts[0] >= 7, "known bug: unclear suspicion: seed {seed} has these numbers of accusers: {counts:?}");
-    }
+    assert!(counts[0] >= 7 && counts[1..].iter().all(|&count| count < counts[0]), "{counts:?}");
 }
 
 #[test]

@@ -205,9 +205,8 @@ fn every_entry_commits_under_an_aimed_babbler() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: uncommitted entries under attack")]
 fn every_entry_commits_under_false_appeals() {
-    check_completion("eclipse", |scenario| set_strategy(scenario, Strategy::FalseAppeals));
+    assert_eq!(list_failures("eclipse", |scenario| set_strategy(scenario, Strategy::FalseAppeals), SEED).first(), None);
 }
 
 /// Asserts for each seed, until one fails, that every accepted entry commits. The only other failure allowed is a laggard.
@@ -248,12 +247,9 @@ fn every_entry_commits_beside_two_side_valleys() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: laggard under false neighbor lists")]
 fn every_entry_commits_under_false_neighbor_lists_on_a_ridge() {
     let failures = list_failures("ridge", |scenario| set_strategy(scenario, Strategy::FalseNeighbors), SEED);
-    let is_delay = |failure: &String| failure.contains("ended at height") || failure.ends_with("never committed");
-    assert_eq!(failures.iter().find(|failure| !is_delay(failure)), None);
-    assert_eq!(failures.first(), None, "known bug: laggard under false neighbor lists");
+    assert_eq!(failures.first(), None);
 }
 
 /// Without the relays' ratings of rule D5, the liars get most of the relayed windows.
@@ -371,7 +367,7 @@ fn check_median_run(name: &str, max_late_percent: f64, max_wait_s: f64) {
         } else {
             misses.push(summary);
         }
-        assert!(2 * misses.len() < LATE_SEED_COUNT, "known bug: late median run: {name}: {misses:#?}");
+        assert!(2 * misses.len() < LATE_SEED_COUNT, "{name}: {misses:#?}");
         if 2 * pass_count > LATE_SEED_COUNT {
             return;
         }
@@ -379,11 +375,10 @@ fn check_median_run(name: &str, max_late_percent: f64, max_wait_s: f64) {
 }
 
 macro_rules! define_tests {
-    ($($(#[$attribute:meta])* $name:ident,)*) => {
+    ($($name:ident,)*) => {
         const NAMES: &[&str] = &[$(stringify!($name)),*];
         $(
             #[test]
-            $(#[$attribute])*
             fn $name() {
                 check_scenario(stringify!($name));
             }
@@ -413,7 +408,6 @@ define_tests! {
     coordinator_hostile,
     counter,
     counter_capacity,
-    #[should_panic(expected = "known bug: late median run")]
     counter_mixed,
     counter_silent,
     counter_valley,
