@@ -54,12 +54,10 @@ impl Node {
         level_nodes.len() > committee.max_faulty()
     }
 
-    /// Returns whether a leader seems to run in `slot` at a later height, whose certificates this node cannot verify. One
+    /// Returns whether a leader seems to run at a later height, whose certificates this node cannot verify. One
     /// member can fake that, but not the absence of heartbeats with this node's height.
-    fn is_left_behind(&self, slot: Slot) -> bool {
-        self.grid.leadership.was_busy_lately(slot)
-            && self.is_lagging()
-            && 2 * self.count_peers_at_height() < self.chain.ledger().committee().max_faulty()
+    pub(in crate::node) fn is_left_behind(&self) -> bool {
+        self.is_lagging() && 2 * self.count_peers_at_height() < self.chain.ledger().committee().max_faulty()
     }
 
     pub(in crate::node) fn count_weak_links(&self, slot: Slot) -> u8 {
@@ -96,7 +94,9 @@ impl Node {
         (is_suitable || is_named || slot > vacancy.start + period_count * PERIOD_SLOTS)
             && self.is_member()
             && !self.is_returning()
-            && !(self.grid.leadership.is_ordered(slot) && self.is_left_behind(slot))
+            && !(self.grid.leadership.is_ordered(slot)
+                && self.grid.leadership.was_busy_lately(slot)
+                && self.is_left_behind())
             && self.network_height.confirmed_height() <= self.chain.height() + max_lag_blocks
             && self.mempool.recovery().may_lead(self.chain.ledger())
             && self.hears_enough_members(slot)
