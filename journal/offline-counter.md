@@ -105,3 +105,7 @@ Of 2,800 further seeds, one failed (210384): a restored backup sent a withdrawn 
 search had exempted restored scans, but only in one order of events. A restored disk now ends its scans as `unknown`, and both exemptions are deleted.
 Seed 220067 was a fault of the model. It excused an unmarked excess 31 days after the handover, but collections expire 31 days after their own
 date, which may be the first of the period. The ledger had marked that handover as unchecked. The model now requires that mark, exactly from then on.
+
+Seed 233200, the only failure of 4,000 more, was a second ration. A node lost two disks, and gave out no ticket on the one between. `node.offline` then
+had ticket 0 and height 0, so the third, empty disk passed for complete, and served from a state below the depot's acknowledged height. The record now
+takes the height at each change of its state too. The search has no vote record, which would have closed a real counter if the node had voted meanwhile.

@@ -11,7 +11,7 @@ use std::path::{self, Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::SubmissionNumber;
 use slotledger_crypto::{Digest, PublicKey};
-use slotledger_replica::OfflineState;
+use slotledger_replica::{DiskPosition, OfflineState};
 
 const FORMAT_VERSION: u8 = 1;
 /// The record is overwritten within one sector. If it is torn nevertheless, it counts as missing.
@@ -32,8 +32,7 @@ struct Content {
     owner: Digest,
     /// The highest ticket that the depot has given out while it may have served offline.
     last_ticket: SubmissionNumber,
-    /// The height of the data directory at `last_ticket`. Tickets start again on a new one, so a backup of its
-    /// predecessor may have a higher ticket, but only a lower height.
+    /// The height of the data directory when `last_ticket` or `state` last changed.
     height: u64,
     state: OfflineState,
 }
@@ -61,9 +60,9 @@ impl OfflineRecord {
             File::open(path::absolute(&record.path)?.with_file_name(""))?.sync_all()?;
             Ok(decode_content(&bytes[..byte_count]))
         })?;
-        let trusted =
-            stored.filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && it.height <= height && !is_copy);
-        record.content.state = OfflineState::restore(trusted.map(|it| (it.state, it.last_ticket)), last_ticket);
+        let trusted = stored.filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && !is_copy);
+        let trusted = trusted.map(|it| (it.state, DiskPosition { last_ticket: it.last_ticket, height: it.height }));
+        record.content.state = OfflineState::restore(trusted, DiskPosition { last_ticket, height });
         if stored != Some(record.content) {
             record.write_content(record.content)?;
         }
@@ -74,13 +73,14 @@ impl OfflineRecord {
         self.content.state
     }
 
-    pub fn write_state(&mut self, state: OfflineState) -> Result<(), OfflineRecordError> {
-        self.write_content(Content { state, ..self.content })
+    /// Records `state`, which holds only for a data directory that has the blocks up to `height`. They must be durable.
+    pub fn write_state(&mut self, state: OfflineState, height: u64) -> Result<(), OfflineRecordError> {
+        self.write_content(Content { state, height: height.max(self.content.height), ..self.content })
     }
 
     /// Records `last_ticket`, whose submission is durable, as are the blocks up to `height`.
     pub fn write_ticket(&mut self, last_ticket: SubmissionNumber, height: u64) -> Result<(), OfflineRecordError> {
-        self.write_content(Content { last_ticket, height, ..self.content })
+        self.write_content(Content { last_ticket, height: height.max(self.content.height), ..self.content })
     }
 
     fn write_content(&mut self, content: Content) -> Result<(), OfflineRecordError> {
@@ -104,4 +104,22 @@ impl OfflineRecord {
 fn decode_content(bytes: &[u8]) -> Option<Content> {
     let (content, checksum) = bytes.split_last_chunk()?;
     (crc32fast::hash(content).to_le_bytes() == *checksum).then(|| postcard::from_bytes(content).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use slotledger_crypto::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn second_empty_disk_awaits_a_resend_although_the_first_has_given_out_no_ticket() {
+        let (directory, public_key) = (tempfile::tempdir().unwrap(), SecretKey::from_seed(&[1; 32]).public_key());
+        let open_record = |height| {
+            OfflineRecord::open(&directory.path().join("node.key"), (&public_key, [0; 32]), (0, height), false).unwrap()
+        };
+        open_record(0).write_state(OfflineState::default(), 57).unwrap();
+        assert!(!open_record(57).get_state().awaits_resend);
+        assert!(open_record(0).get_state().awaits_resend);
+    }
 }

@@ -86,7 +86,8 @@ impl Shared {
         let mut stored_state = self.stored_offline_state.lock().await;
         let (state, record) = (self.replica.lock().offline, Arc::clone(&self.offline_record));
         if state != *stored_state {
-            tokio::task::spawn_blocking(move || record.lock().write_state(state))
+            let height = self.view.borrow().ledger.height();
+            tokio::task::spawn_blocking(move || record.lock().write_state(state, height))
                 .await
                 .expect("the write does not panic")?;
             *stored_state = state;

@@ -22,7 +22,7 @@ pub use admission::{Admitted, Attempt, Draft, Finding, RepetitionDraft, Series};
 pub use batch::{ChainStep, DownloadUpdate, WriteBatch};
 pub use batching_core::{Action, BatchingCore};
 pub use calendar::{Calendar, DateAnswer, DateRefusal, DateSource, HostClock, Review};
-pub use offline_state::{ClosedReason, MAX_OFFLINE_QUEUE_COUNT, OfflineState};
+pub use offline_state::{ClosedReason, DiskPosition, MAX_OFFLINE_QUEUE_COUNT, OfflineState};
 pub use records::{
     AcceptedAt, Candidate, Gap, Position, RequestHash, RunningTime, Submission, SubmissionContext, SubmissionState,
 };

@@ -17,12 +17,22 @@ pub struct OfflineState {
     pub awaits_resend: bool,
 }
 
+/// How far a data directory has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskPosition {
+    /// Its highest ticket.
+    pub last_ticket: SubmissionNumber,
+    /// Its height. Tickets start again on a new disk, so they alone tell neither an empty disk nor a backup of its
+    /// predecessor from it.
+    pub height: u64,
+}
+
 impl OfflineState {
-    /// Returns the state at a boot from a disk whose highest ticket is `last_ticket`. `record` has the last state and the
-    /// highest ticket that was given out while the depot may have served offline, from a source that outlives that disk.
-    pub fn restore(record: Option<(Self, SubmissionNumber)>, last_ticket: SubmissionNumber) -> Self {
+    /// Returns the state at a boot from a disk at `position`. `record` is from a source that outlives that disk. A driver
+    /// updates its position with each change of the state, and with each ticket while the depot may serve offline.
+    pub fn restore(record: Option<(Self, DiskPosition)>, position: DiskPosition) -> Self {
         match record {
-            Some((state, recorded_ticket)) if recorded_ticket <= last_ticket => state,
+            Some((state, it)) if it.last_ticket <= position.last_ticket && it.height <= position.height => state,
             _ => Self { is_open: false, awaits_resend: true },
         }
     }

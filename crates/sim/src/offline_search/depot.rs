@@ -2,15 +2,13 @@
 //! block, and which blocks reach the depot.
 
 use serde_json::Value;
-use slotledger_core_api::{
-    CertifiedState, Commit, Installation, PendingQueue, State, Status, SubmissionNumber, WriteId,
-};
+use slotledger_core_api::{CertifiedState, Commit, Installation, PendingQueue, State, Status, WriteId};
 use slotledger_crypto::{NodeIndex, PublicKey};
 use slotledger_http_api::Role;
 use slotledger_ledger::{CertifiedBlock, CommitProof, Date, EncodedEntry, Execution, Ledger};
 use slotledger_replica::{
-    AdmissionError, Admitted, Attempt, BootState, ChainStep, Draft, HostClock, OfflineState, Refusal, Replica, Store,
-    Submission, SubmissionState, View, WriteBatch,
+    AdmissionError, Admitted, Attempt, BootState, ChainStep, DiskPosition, Draft, HostClock, OfflineState, Refusal,
+    Replica, Store, Submission, SubmissionState, View, WriteBatch,
 };
 
 use crate::disk::Disk;
@@ -37,8 +35,8 @@ pub struct Depot {
     queue: PendingQueue,
     /// This boot's entry, until it has committed.
     boot_entry: Option<EncodedEntry>,
-    /// The ticket in the record beside the key.
-    recorded_ticket: SubmissionNumber,
+    /// The content of the file beside the key.
+    record: (OfflineState, DiskPosition),
     /// The dates under which the queue's dated entries may commit.
     reviewed_dates: std::ops::RangeInclusive<Date>,
 }
@@ -48,11 +46,12 @@ impl Depot {
     pub fn boot(
         index: NodeIndex,
         Backup(mut disk, ledger): Backup,
-        record: Option<(OfflineState, SubmissionNumber)>,
+        record: Option<(OfflineState, DiskPosition)>,
         boot_id: u64,
     ) -> Self {
         let (Ok(mut boot_state), Ok(last_ticket)) = (BootState::load(&disk), disk.get_last_ticket());
-        let offline = OfflineState::restore(record, last_ticket);
+        let position = DiskPosition { last_ticket, height: ledger.height() };
+        let offline = OfflineState::restore(record, position);
         boot_state.abandon_restored_scans(&ledger, offline);
         let BootState { pending_entries, is_last_sender, abandoned_tickets, .. } = boot_state;
         WriteBatch { abandoned_tickets, ..WriteBatch::default() }
@@ -64,8 +63,8 @@ impl Depot {
             (ledger.committee().public_keys()[usize::from(index)], ledger.date()..=ledger.date());
         let Ok(view) = View::load(&disk, ledger, index, public_key);
         replica.offline = offline;
-        let (boot_entry, recorded_ticket) = (Some(EncodedEntry::boot(boot_id)), view.last_ticket);
-        Self { index, replica, view, disk, public_key, queue, boot_entry, recorded_ticket, reviewed_dates }
+        let (boot_entry, record) = (Some(EncodedEntry::boot(boot_id)), (offline, position));
+        Self { index, replica, view, disk, public_key, queue, boot_entry, record, reviewed_dates }
     }
 
     pub fn create_empty_disk(genesis_ledger: &Ledger) -> Backup {
@@ -76,8 +75,15 @@ impl Depot {
         Backup(self.disk.take_snapshot(), Ledger::clone(&self.view.ledger))
     }
 
-    pub fn get_record(&self) -> (OfflineState, SubmissionNumber) {
-        (self.replica.offline, self.recorded_ticket)
+    pub fn get_record(&self) -> (OfflineState, DiskPosition) {
+        self.record
+    }
+
+    /// Records the replica's state of the offline counter, if that has changed.
+    pub fn store_offline_state(&mut self) {
+        if self.record.0 != self.replica.offline {
+            (self.record.0, self.record.1.height) = (self.replica.offline, self.view.ledger.height());
+        }
     }
 
     pub fn review_state(&mut self, is_connected: bool, clock: HostClock) {
@@ -89,6 +95,7 @@ impl Depot {
         };
         let Ok(review) = self.replica.review_state(&self.view, &self.disk, &status, clock, submit);
         self.store_submissions(submissions);
+        self.store_offline_state();
         self.queue.set_hold(review.hold, clock.monotonic_us);
         self.reviewed_dates = review.reviewed_dates;
     }
@@ -179,8 +186,9 @@ impl Depot {
         for submission in submissions.iter().filter(|it| it.state == SubmissionState::Pending) {
             self.queue.push(submission.ticket, submission.entry.clone(), WriteId::default(), 0);
         }
-        let last_ticket = submissions.last().filter(|_| self.view.ledger.may_serve_offline(self.index));
-        self.recorded_ticket = last_ticket.map_or(self.recorded_ticket, |submission| submission.ticket);
+        if let Some(last) = submissions.last().filter(|_| self.view.ledger.may_serve_offline(self.index)) {
+            self.record.1 = DiskPosition { last_ticket: last.ticket, height: self.view.ledger.height() };
+        }
         self.store_batch(WriteBatch { submissions, ..WriteBatch::default() });
     }
 

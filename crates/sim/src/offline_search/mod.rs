@@ -305,6 +305,7 @@ impl World {
         let (clock, Depot { replica, view, .. }) = (self.get_clock(), &mut self.depots[depot]);
         _ = replica.open_offline_counter(view, clock);
         let may_overdraw = view.ledger.get_offline_policy().collection == CollectionPolicy::AnyDepot;
+        self.depots[depot].store_offline_state();
         let request =
             json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": card, "is_offline": true});
         if let Ok((id, _)) = self.submit_request(depot, request) {
@@ -356,6 +357,7 @@ impl World {
         self.sites[depot].kept_entries = entries;
         let Depot { replica, view, .. } = &mut self.depots[depot];
         replica.confirm_resend(view).unwrap();
+        self.depots[depot].store_offline_state();
     }
 
     fn restart_depot(&mut self, index: usize) {
@@ -537,4 +539,9 @@ fn handover_after_a_chain_of_unseen_merges_is_no_overdraw() {
     for seed in [95560, 97545, 97660] {
         World::new(&genesis, seed).run_history();
     }
+}
+
+#[test]
+fn second_lost_disk_does_not_serve_from_a_state_below_the_acknowledged_height() {
+    World::new(&create_genesis(), 233200).run_history();
 }
