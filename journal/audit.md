@@ -176,7 +176,7 @@ Yes. One run upgraded ten nodes from `b89946e` to `80b95849` at 10 entries/s, on
 | 89 | Vote records, each of which reached its node's last known signature in a certificate |
 | 21 s | The longest time from the return of a quorum to the next commit |
 
-The virtual disks tear no 4 KiB block and honour `fsync`, and the ledger had under 100 blocks at its migration. An SD card may do worse.
+The virtual disks tear no 4 KiB block and honour `fsync`, and the ledger had at most 114 blocks at its migration. An SD card may do worse.
 
 ### The full runs
 
