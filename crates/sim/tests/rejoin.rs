@@ -550,7 +550,7 @@ fn ledger_resumes_if_every_node_awaits_the_others() {
     for (topology, hostile_count) in [(Topology::Full, 0), (Topology::Valley, 0), (Topology::Full, 5)] {
         let nodes = Vec::from_iter(0..16);
         let mut faults = vec![create_fault(FaultKind::Wipe, &nodes, 1, 2)];
-        let forgery = FaultKind::Byzantine(Strategy::ForgeHeightProofs);
+        let forgery = FaultKind::Byzantine(Strategy::FalseChallenges);
         faults.extend((hostile_count > 0).then(|| create_fault(forgery, &nodes[16 - hostile_count..], 3, 999)));
         let mut scenario = create_quiet_scenario(nodes.len(), if hostile_count > 0 { 400 } else { 120 }, faults);
         scenario.medium.topology = topology;

@@ -18,30 +18,20 @@ use super::entries::BatchSource;
 use super::reports::fill_status_window;
 use super::{Coalition, Context, LeaderContext, Tactic, Turn};
 
-/// Fills its owner windows with sums of signed heights and with false reports. Half of the sums name every member as a
-/// signer. The others are valid, and add the coalition's signatures to an overheard sum, so that such sums overlap and
-/// cannot be added. A report names a random challenge, and random nonces of its sender and of honest nodes. As leader, it
-/// repeats the first challenge that it has seen, for which recorded sums are valid, or replaces some nonces.
+fn is_exchange_window(turn: &Turn) -> bool {
+    turn.is_owner_window()
+        && matches!(turn.get_frame(), Some(Frame::Heartbeat(..) | Frame::HeightProof(_) | Frame::ChallengeReport(_)))
+}
+
+/// Fills its owner windows with sums of signed heights. Half name every member as a signer. The others are valid, and add
+/// the coalition's signatures to an overheard sum, so that such sums overlap and cannot be added.
 #[derive(Default)]
 pub struct ForgeHeightProofs {
     overheard_sum: Option<(ChallengeId, Aggregate)>,
-    first_challenge: Option<Challenge>,
-}
-
-impl ForgeHeightProofs {
-    fn create_report(context: &mut Context) -> ChallengeReport {
-        let nodes = context.get_honest_followers().iter().choose_multiple(&mut context.coalition.rng, 8);
-        let rng = &mut context.coalition.rng;
-        let nonces = nodes.into_iter().chain([context.index]).map(|node| (node, rng.random())).collect();
-        ChallengeReport { id: Some(rng.random()), nonces }
-    }
 }
 
 impl Tactic for ForgeHeightProofs {
     fn observe_frame(&mut self, context: &mut Context, decode: &dyn Fn() -> Option<Turn>) {
-        if let Some(challenge) = context.node.schedule().and_then(|schedule| schedule.plan.find_challenge()) {
-            self.first_challenge.get_or_insert_with(|| challenge.clone());
-        }
         if let Some(Frame::HeightProof(proof)) = decode().as_ref().and_then(Turn::get_frame)
             && proof.aggregate.signers != context.node.chain().ledger().committee().members()
         {
@@ -50,13 +40,8 @@ impl Tactic for ForgeHeightProofs {
     }
 
     fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
-        let is_replaceable =
-            matches!(turn.get_frame(), Some(Frame::Heartbeat(..) | Frame::HeightProof(_) | Frame::ChallengeReport(_)));
-        if !turn.is_owner_window() || !is_replaceable {
+        if !is_exchange_window(turn) {
             return;
-        }
-        if context.coalition.rng.random_ratio(1, 3) {
-            return turn.set_frame(Frame::ChallengeReport(Self::create_report(context)));
         }
         let (ledger, challenge_id) =
             (context.node.chain().ledger(), context.node.get_challenge_id().unwrap_or_default());
@@ -68,6 +53,30 @@ impl Tactic for ForgeHeightProofs {
         }
         let requested_member = context.coalition.members.iter().choose(&mut context.coalition.rng);
         turn.set_frame(Frame::HeightProof(HeightProof { requested_member: requested_member.unwrap_or(0), aggregate }));
+    }
+}
+
+/// Fills a third of its owner windows with reports of a random challenge, and of random nonces of itself and of honest
+/// nodes. As leader, repeats the first challenge that it has seen, for which recorded sums are valid, or replaces some nonces.
+#[derive(Default)]
+pub struct FalseChallenges {
+    first_challenge: Option<Challenge>,
+}
+
+impl Tactic for FalseChallenges {
+    fn handle_timer(&mut self, context: &mut Context) {
+        if self.first_challenge.is_none() {
+            self.first_challenge = context.node.schedule().and_then(|schedule| schedule.plan.find_challenge()).cloned();
+        }
+    }
+
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        if is_exchange_window(turn) && context.coalition.rng.random_ratio(1, 3) {
+            let nodes = context.get_honest_followers().iter().choose_multiple(&mut context.coalition.rng, 8);
+            let rng = &mut context.coalition.rng;
+            let nonces = nodes.into_iter().chain([context.index]).map(|node| (node, rng.random())).collect();
+            turn.set_frame(Frame::ChallengeReport(ChallengeReport { id: Some(rng.random()), nonces }));
+        }
     }
 
     fn edit_plan(&mut self, _: &LeaderContext, coalition: &mut Coalition, plan: &mut Plan) {

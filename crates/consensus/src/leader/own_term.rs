@@ -204,8 +204,13 @@ impl OwnTerm {
     pub fn review_plan(&mut self, context: &Context, plan: &ActivePlan, is_deaf: bool, time: GridTime) -> Verdict {
         let (schedule, leadership, committee) = (plan.schedule(), context.leadership, context.ledger().committee());
         let (answering_nodes, is_aborted) = (get_answering_nodes(plan), is_aborted(schedule, time));
-        self.unanswered_count =
-            if answering_nodes.is_empty() { self.unanswered_count + usize::from(is_aborted) } else { 0 };
+        // The plans of a small committee are too short to be aborted, and two trials in lockstep never hear each other.
+        let is_trial_poll = !leadership.is_certified() && !schedule.get_senders(|duty| duty == Duty::Vote).is_empty();
+        self.unanswered_count = if answering_nodes.is_empty() {
+            self.unanswered_count + usize::from(is_aborted || is_trial_poll)
+        } else {
+            0
+        };
         if answering_nodes.is_empty() && (is_aborted || !schedule.chunks.is_empty()) {
             self.leader.record_unanswered_plan();
         }
@@ -250,7 +255,10 @@ impl OwnTerm {
             unready = ?list_unready(),
             "reviewed a plan"
         );
-        let is_cut_off = is_deaf && answering_nodes.is_empty() || self.unanswered_count >= MAX_UNANSWERED_COUNT;
+        // One of two such trials should go on.
+        let max_unanswered_count =
+            MAX_UNANSWERED_COUNT + if is_aborted { 0 } else { 2 * usize::from(context.index % 4) };
+        let is_cut_off = is_deaf && answering_nodes.is_empty() || self.unanswered_count >= max_unanswered_count;
         match has_collided {
             true => Verdict::Resign,
             false if is_deposed || is_cut_off => Verdict::Stop,

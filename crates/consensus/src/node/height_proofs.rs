@@ -38,14 +38,14 @@ impl Node {
         }
         self.update_proof_statement();
         let has_challenge = self.challenges.get_id().is_some();
-        let is_repeated = self.height_proofs.signers().contains(self.signer.index);
+        let is_repeated = self.height_proofs.get_signers().contains(self.signer.index);
         let is_trusted = self.challenges.is_from_plan() || has_challenge && self.is_lagging();
         let is_urgent = is_waiting || is_trusted && !is_repeated;
         let is_unlisted = is_waiting && !self.challenges.is_fresh();
         let (probability, report_share) = match (is_repeated, is_unlisted) {
-            (true, true) => (0.9, 1.0),
-            (true, false) => (0.7, 0.15),
-            (false, true) => (0.9, 0.5),
+            (true, true) => (0.9, 0.7),
+            (true, false) => (0.8, if self.challenges.has_unlisted_nonce() { 0.3 } else { 0.1 }),
+            (false, true) => (0.9, 0.7),
             (false, false) => (0.9, 0.05),
         };
         if is_urgent == replaces_heartbeat || !self.rng.random_bool(probability) {
@@ -70,6 +70,8 @@ impl Node {
     pub(super) fn record_challenge(&mut self, plan: &Plan, is_obeyed: bool) {
         if let Some(challenge) = plan.find_challenge() {
             self.challenges.record_plan(challenge, is_obeyed, &self.timing, self.now);
+            self.update_proof_statement();
+            self.height_proofs.add_challenge(challenge.compute_id());
         }
     }
 
@@ -77,6 +79,8 @@ impl Node {
         if self.may_exchange_height_proofs() {
             report.nonces.retain(|&(node, _)| self.chain.ledger().committee().members().contains(node));
             self.challenges.record_report(owner, &report, &self.timing, self.now);
+            self.update_proof_statement();
+            report.id.into_iter().for_each(|id| _ = self.height_proofs.add_challenge(id));
         }
     }
 
@@ -85,10 +89,10 @@ impl Node {
         self.height_proofs.record_request(requested_member);
         let awaited_depots = self.mempool.recovery().list_awaited_depots(self.chain.ledger());
         let is_awaited = !aggregate.signers.intersection(&awaited_depots).is_empty();
-        let current_id =
-            self.challenges.get_id().filter(|_| !aggregate.signers.is_subset(&self.height_proofs.signers()));
-        let fresh_ids = self.challenges.fresh_ids().iter().copied().filter(|&id| is_awaited && Some(id) != current_id);
-        let challenge_ids = Vec::from_iter(current_id.into_iter().chain(fresh_ids));
+        let mut challenge_ids = self.height_proofs.list_incomplete_challenges(aggregate.signers);
+        for id in self.challenges.fresh_ids().iter().filter(|_| is_awaited) {
+            challenge_ids.extend((!challenge_ids.contains(id)).then_some(id));
+        }
         if self.may_exchange_height_proofs() && !challenge_ids.is_empty() {
             let (signer, ledger, height) =
                 (self.signer.clone(), self.chain.ledger().clone(), self.height_proofs.height());

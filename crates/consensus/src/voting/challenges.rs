@@ -16,10 +16,9 @@ use crate::wire::{Challenge, ChallengeId, ChallengeReport, Nonce};
 /// The durations below count *periods*: rotations, but at least this many slots.
 const MIN_PERIOD_SLOTS: usize = 20;
 /// A leader collects nonces for this long before it issues a challenge with them.
-const COLLECTION_PERIODS: i64 = 3;
-/// A leader replaces no younger challenge than this, so that its signatures can cross several hops, unless it
-/// lacks a tenth of the nonces.
-const MIN_CHALLENGE_PERIODS: i64 = 8;
+const COLLECTION_PERIODS: i64 = 2;
+/// A leader replaces no younger challenge than this, so that its signatures can cross several hops.
+const MIN_CHALLENGE_PERIODS: i64 = 4;
 /// The same if only nonces are missing that have changed more than `MAX_STABLE_CHANGE_COUNT` times, as a liar's do.
 const MAX_CHALLENGE_PERIODS: i64 = 24;
 const MAX_STABLE_CHANGE_COUNT: u32 = 2;
@@ -40,16 +39,46 @@ struct CurrentChallenge {
     start: LocalTime,
 }
 
+/// Where a node's nonce has come from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Direct,
+    /// The latest challenge. It counts as two relays.
+    Challenge,
+    Relay(NodeIndex),
+}
+
+/// The nonce of one node: its own statement, or else the value that most sources state. Any member can forge one.
+#[derive(Default)]
 struct KnownNonce {
     nonce: Nonce,
-    /// Whether it came from its own node. Any member can forge the others.
-    is_direct: bool,
+    claims: BTreeMap<Source, Nonce>,
     change_count: u32,
 }
 
 impl KnownNonce {
+    fn is_direct(&self) -> bool {
+        self.claims.contains_key(&Source::Direct)
+    }
+
     fn is_stable(&self) -> bool {
         self.change_count <= MAX_STABLE_CHANGE_COUNT
+    }
+
+    fn count_support(&self, nonce: Nonce) -> usize {
+        let sources = self.claims.iter().filter(|(_, claim)| **claim == nonce);
+        sources.map(|(source, _)| 1 + usize::from(*source == Source::Challenge)).sum()
+    }
+
+    fn add_claim(&mut self, source: Source, nonce: Nonce) {
+        let is_first = self.claims.is_empty() || source == Source::Direct && !self.is_direct();
+        self.claims.insert(source, nonce);
+        let is_better = !self.is_direct() && self.count_support(nonce) > self.count_support(self.nonce);
+        if is_first {
+            (self.nonce, self.change_count) = (nonce, 0);
+        } else if nonce != self.nonce && (source == Source::Direct || is_better) {
+            (self.nonce, self.change_count) = (nonce, self.change_count.saturating_add(1));
+        }
     }
 }
 
@@ -112,6 +141,21 @@ impl Challenges {
         nonces.filter(|(node, known)| !self.has_nonce(*node, known.nonce))
     }
 
+    /// Returns the nonces that this node passes on. One that it has only from relays needs two, and replaces no listed one.
+    fn list_relayed_nonces(&self) -> impl Iterator<Item = (NodeIndex, Nonce)> {
+        let is_listed = |node| self.get_content().is_some_and(|challenge| challenge.nodes.contains(node));
+        (self.list_missing_nonces())
+            .filter(move |(node, known)| {
+                known.is_stable() && (known.is_direct() || !is_listed(*node) && known.count_support(known.nonce) > 1)
+            })
+            .map(|(node, known)| (node, known.nonce))
+    }
+
+    /// Returns whether this node has a nonce to pass on that the challenge of a plan lacks.
+    pub fn has_unlisted_nonce(&self) -> bool {
+        self.is_from_plan() && self.list_relayed_nonces().next().is_some()
+    }
+
     /// Returns whether a node has asked for signatures lately.
     pub fn is_requested(&self, timing: &Timing, now: LocalTime) -> bool {
         is_recent(self.request_time.max(self.plan_time), REQUEST_TIMEOUT_PERIODS, timing, now)
@@ -121,22 +165,14 @@ impl Challenges {
     /// Records that this node, `index`, awaits signatures.
     pub fn request_signatures(&mut self, index: NodeIndex, rng: &mut impl Rng, now: LocalTime) {
         let (_, nonce) = *self.own_nonce.get_or_insert_with(|| (index, rng.random()));
-        self.add_nonce(index, nonce, true, now);
+        self.add_nonce(index, nonce, Source::Direct, now);
         self.request_time = Some(now);
     }
 
-    fn add_nonce(&mut self, node: NodeIndex, nonce: Nonce, is_direct: bool, now: LocalTime) {
-        let known = self.nonces.entry(node).or_insert(KnownNonce { nonce, is_direct, change_count: 0 });
-        if is_direct || !known.is_direct {
-            let earlier_count = if is_direct == known.is_direct { known.change_count } else { 0 };
-            *known = KnownNonce {
-                nonce,
-                is_direct,
-                change_count: earlier_count.saturating_add((known.nonce != nonce).into()),
-            };
-            if !self.has_nonce(node, nonce) {
-                self.collection_start.get_or_insert(now);
-            }
+    fn add_nonce(&mut self, node: NodeIndex, nonce: Nonce, source: Source, now: LocalTime) {
+        self.nonces.entry(node).or_default().add_claim(source, nonce);
+        if !self.has_nonce(node, self.nonces[&node].nonce) {
+            self.collection_start.get_or_insert(now);
         }
     }
 
@@ -154,7 +190,7 @@ impl Challenges {
             self.fresh_ids.truncate(MAX_FRESH_ID_COUNT);
         }
         let direct_nonces =
-            Vec::from_iter(self.nonces.iter().filter(|(_, known)| known.is_direct && known.is_stable()));
+            Vec::from_iter(self.nonces.iter().filter(|(_, known)| known.is_direct() && known.is_stable()));
         let listed_count = |challenge: &Challenge| {
             let is_listed = |&&(&node, known): &&(_, &KnownNonce)| challenge.has_nonce(node, known.nonce);
             direct_nonces.iter().filter(is_listed).count()
@@ -162,10 +198,10 @@ impl Challenges {
         // A stricter test would split the nodes among challenges, since each has heard other nonces.
         let (new_count, current_count) = (listed_count(challenge), self.get_content().map_or(0, listed_count));
         let is_due = is_obeyed || new_count > current_count || !is_recent(self.plan_time, 2, timing, now);
-        if is_due && 10 * new_count >= 9 * current_count || self.get_id() == Some(id) {
+        if is_due && new_count + 1 + current_count / 32 >= current_count || self.get_id() == Some(id) {
             // A repetition must not undo the nonces that have been reported since.
             if self.set_current(id, now).content.replace(challenge.clone()).is_none() {
-                challenge.list_nonces().for_each(|(node, nonce)| self.add_nonce(node, nonce, false, now));
+                challenge.list_nonces().for_each(|(node, nonce)| self.add_nonce(node, nonce, Source::Challenge, now));
             }
             self.plan_time = Some(now);
             if self.list_missing_nonces().next().is_none() {
@@ -178,11 +214,7 @@ impl Challenges {
     /// so a hostile owner cannot hold it on another one than its honest neighbors'.
     pub fn record_report(&mut self, owner: NodeIndex, report: &ChallengeReport, timing: &Timing, now: LocalTime) {
         for &(node, nonce) in &report.nonces {
-            // Liars must not replace a listed nonce for ever, of a node that this one cannot hear.
-            let is_disputed = node != owner && self.nonces.get(&node).is_some_and(|known| !known.is_stable());
-            if !is_disputed && self.own_nonce.is_none_or(|(own_index, _)| own_index != node) {
-                self.add_nonce(node, nonce, node == owner, now);
-            }
+            self.add_nonce(node, nonce, if node == owner { Source::Direct } else { Source::Relay(owner) }, now);
             self.request_time = Some(now);
         }
         if let Some(id) = report.id
@@ -197,9 +229,8 @@ impl Challenges {
     /// Returns the report of this node. It has the own nonce if the node `is_waiting`.
     pub fn build_report(&self, is_waiting: bool, rng: &mut impl Rng) -> ChallengeReport {
         let own_nonce = self.own_nonce.filter(|_| is_waiting);
-        let heard_nonces = (self.list_missing_nonces())
-            .filter(|(node, known)| known.is_direct && self.own_nonce.is_none_or(|(own_index, _)| own_index != *node))
-            .map(|(node, known)| (node, known.nonce))
+        let heard_nonces = (self.list_relayed_nonces())
+            .filter(|&(node, _)| self.own_nonce.is_none_or(|(own_index, _)| own_index != node))
             .choose_multiple(rng, MAX_REPORTED_NONCE_COUNT - 1);
         ChallengeReport { id: self.get_id(), nonces: own_nonce.into_iter().chain(heard_nonces).collect() }
     }
@@ -213,11 +244,8 @@ impl Challenges {
         }
         let is_collected = self.list_missing_nonces().next().is_some()
             && !is_recent(self.collection_start, COLLECTION_PERIODS, timing, now);
-        let min_periods = match self.list_missing_nonces().filter(|(_, known)| known.is_stable()).count() {
-            0 => MAX_CHALLENGE_PERIODS,
-            count if 10 * count > self.nonces.len() => 1,
-            _ => MIN_CHALLENGE_PERIODS,
-        };
+        let lacks_stable_nonce = self.list_missing_nonces().any(|(_, known)| known.is_stable());
+        let min_periods = if lacks_stable_nonce { MIN_CHALLENGE_PERIODS } else { MAX_CHALLENGE_PERIODS };
         if self.is_younger_than(min_periods, timing, now) || !is_collected {
             return self.get_content().cloned();
         }
@@ -255,7 +283,7 @@ mod tests {
                 .inspect(|challenge| challenges.record_plan(challenge, true, &timing, now));
             challenges.get_id() != previous_id
         });
-        assert_eq!(Vec::from_iter(start_periods), [3, 27, 51]);
+        assert_eq!(Vec::from_iter(start_periods), [2, 26, 50]);
     }
 
     #[test]
@@ -268,5 +296,16 @@ mod tests {
             challenges.record_plan(challenge, true, &timing, LocalTime(period * PERIOD_US));
         }
         assert_eq!(challenges.get_id(), Some(true_challenge.compute_id()));
+    }
+
+    #[test]
+    fn one_relay_replaces_no_nonce_that_two_have_reported() {
+        let mut known = KnownNonce::default();
+        let claims = [(1, 9), (2, 1), (3, 1), (1, 8), (1, 8), (2, 7), (3, 7)];
+        let nonces = claims.map(|(relay, nonce)| {
+            known.add_claim(Source::Relay(relay), [nonce; 4]);
+            known.nonce[0]
+        });
+        assert_eq!(nonces, [9, 9, 1, 1, 1, 1, 7]);
     }
 }

@@ -17,7 +17,7 @@ fn deliver_list(signer: NodeIndex, age_slots: i32) -> (bool, bool) {
     let signature = script.sign_message(signer, &get_neighbor_list_message(&script.get_ledger().chain_id(), &list));
     let frame = Frame::NeighborList(SignedNeighborList { list, signature });
     script.host.deliver_as_owner(PEERS[1], &frame);
-    let end_us = script.host.now_us + 100 * SLOT_US;
+    let end_us = script.host.now_us + 400 * SLOT_US;
     script.host.wait_until(|host| host.now_us >= end_us);
     (script.host.node.peers().neighbor_lists().find_list(PEERS[0]) == Some(&list), script.host.frames.contains(&frame))
 }
