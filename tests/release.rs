@@ -329,9 +329,13 @@ fn signatures_count_only_while_their_keys_are_officers_also_at_a_node_that_is_cu
     valley.cluster.start_node(0).unwrap();
     valley.cluster.wait_until_listening(0).unwrap();
     expect_failure(valley.install_release(0, "usb"), "0 of 1 officers' signatures");
-    let fingerprint = valley.create_release("current", "99.0.0", &valley.cluster.manifest().genesis);
-    expect_success(valley.sign_release("current", &fingerprint, keys[2].as_ref()));
-    expect_success(valley.install_release(0, "current"));
+    // The new signatures replace those on the earlier release file.
+    fs::remove_file(valley.get_path("usb/release.json")).unwrap();
+    let fingerprint = valley.create_release("usb", "99.0.0", &valley.cluster.manifest().genesis);
+    for key in &keys {
+        expect_success(valley.sign_release("usb", &fingerprint, key.as_ref()));
+    }
+    expect_success(valley.install_release(0, "usb"));
 }
 
 #[test]

@@ -20,6 +20,7 @@ use crate::time::{Time, read_clock};
 pub const RELEASE_FILE: &str = "release.json";
 /// An executable's name is this and the output of `uname -m`.
 pub const EXECUTABLE_PREFIX: &str = "slotledger-";
+pub(crate) const SIGNATURE_EXTENSION: &str = "sig";
 /// No other message that an officer signs starts with it.
 const SIGNATURE_DOMAIN: &[u8] = b"slotledger/4/release";
 
@@ -51,12 +52,13 @@ pub struct Release {
 }
 
 impl Release {
-    /// Creates the release file of `directory`, which lists every file there.
+    /// Creates the release file of `directory`, which lists every file there but signatures.
     pub fn create(directory: &Path, chain_id: Digest, version: Version, takeover_time: Time) -> anyhow::Result<Self> {
         let created_at = read_clock().with_timezone(takeover_time.offset());
         ensure!(takeover_time > created_at, "the takeover time {takeover_time} has passed; it is {created_at}");
         let mut sha256 = BTreeMap::new();
-        for path in list_files(directory)? {
+        // The signatures on an earlier release file may remain, and officers will replace them.
+        for path in list_files(directory)?.into_iter().filter(|path| !is_signature_path(path)) {
             let name = path.file_name().and_then(|name| name.to_str());
             let name = name.with_context(|| format!("the name of {} is not UTF-8", path.display()))?;
             sha256.insert(name.to_owned(), hash_file(&path)?);
@@ -127,6 +129,10 @@ pub(crate) fn list_files(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
     paths.retain(|path| path.is_file());
     paths.sort();
     Ok(paths)
+}
+
+pub(crate) fn is_signature_path(path: &Path) -> bool {
+    path.extension() == Some(SIGNATURE_EXTENSION.as_ref())
 }
 
 fn hash_file(path: &Path) -> anyhow::Result<String> {

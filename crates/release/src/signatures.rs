@@ -9,9 +9,7 @@ use slotledger_crypto::{NodeIndex, PublicKey, Scheme, SecretKey, Signature};
 use slotledger_files::{Access, format_json, read_json, replace_file};
 use slotledger_ledger::Officers;
 
-use crate::release::{Release, list_files};
-
-const SIGNATURE_EXTENSION: &str = "sig";
+use crate::release::{Release, SIGNATURE_EXTENSION, is_signature_path, list_files};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,7 +33,7 @@ pub fn sign_release(release: &Release, directory: &Path, secret_key: &SecretKey)
 pub fn verify_signatures(release: &Release, directory: &Path, officers: &Officers) -> anyhow::Result<usize> {
     ensure!(officers.threshold > 0, "the ledger has no officers, so nobody can sign a release");
     let (mut signers, mut reasons) = (BTreeSet::new(), String::new());
-    for path in list_files(directory)?.iter().filter(|path| path.extension() == Some(SIGNATURE_EXTENSION.as_ref())) {
+    for path in list_files(directory)?.iter().filter(|path| is_signature_path(path)) {
         match verify_signature(release, path, officers).map(|officer_index| signers.insert(officer_index)) {
             Ok(true) => {}
             Ok(false) => reasons += &format!("; {} repeats an officer's signature", path.display()),
