@@ -33,3 +33,9 @@ They were measured only together. The gains are computed from a trace of the sys
 
 Each vote dirties a block of the log and a block of the vote record, and a log frame that crosses a block boundary dirties two. With 34 nodes there are about two votes
 per block, so votes alone take 0.9 GB. Going lower needs one aligned block per transaction: a redo log in front of SQLite, from which reads would have to be served too.
+
+## The same syncs in every build
+
+The flag `HAVE_FDATASYNC` stood in `.cargo/config.toml`, which `cargo install` ignores for a package or a git URL. No manifest can set a dependency's compile flags, and SQLite's
+`xSetSystemCall` does not cover syncs. `synchronous = NORMAL` with a sync of our own would show readers a transaction before it is durable. So `storage/vfs.rs` replaces the sync of the log.
+The rare syncs of checkpoints and of `notes.db` call `fsync` again. `strace` shows only `fdatasync` on the log for a packaged build, one from a git URL and the Debian package; the daily total was not measured again.
