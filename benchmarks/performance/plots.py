@@ -65,19 +65,6 @@ def plot_loss_sweeps(results: Results) -> Figure:
     return figure
 
 
-def plot_load_sweep(results: Results) -> Figure:
-    figure, latency_axes, throughput_axes = create_figure()
-    sweep = {float(rate): case for rate, case in cases.LOAD_SWEEP.items()}
-    plot_latencies(latency_axes, results, sweep)
-    latency_axes.set(title="Latency at 30% loss", xlabel="Offered entries/s", xlim=(0, max(sweep) + 5))
-    plot_series(throughput_axes, results, sweep, "figures.committed_per_s", "committed")
-    throughput_axes.plot([0, max(sweep)], [0, max(sweep)], color="gray", linestyle=":", label="offered")
-    throughput_axes.set(title="Throughput at 30% loss", xlabel="Offered entries/s", ylabel="Entries/s")
-    throughput_axes.legend(loc="upper left")
-    return figure
-
-
 def save_plots(results: Results, output_directory: Path) -> None:
     plot_distribution(results).savefig(output_directory / "latency-distribution.png")
     plot_loss_sweeps(results).savefig(output_directory / "latency-by-loss.png")
-    plot_load_sweep(results).savefig(output_directory / "latency-by-load.png")
