@@ -59,29 +59,6 @@ With two thirds of the disks wiped and one depot off, all waiting nodes awaited 
 The first version signed the last block's hash. A member with a partly downloaded checkpoint then blocked an upgrade for good: it could not
 sign a block that it lacked, and only a running ledger serves checkpoints. A laggard now signs the height that more than f members report.
 
-**What remains.** A signature has no nonce. A hostile member can replay the signatures of an earlier stall at the same height. That
-matters only if a quorum returns to a state from which it has resumed before, which equals the return of a quorum to images of whole
-machines, or if an operator states that height falsely as `resume_height`. A member that withholds its signature must be named
-as absent, and a false `--absent` forks as a false `resume_height` did.
+A member that withholds its signature must be named as absent, and a false `--absent` forks as a false `resume_height` did.
 
-## Why the signed heights still have no nonce
-
-`a_replay_of_signed_heights_does_not_permit_a_vote_at_a_decided_height` reproduces the replay, as an expected failure. A fork by it needs:
-
-1. A quorum that is hostile, or has lost both its data and its vote records: a backup from before release 0.3.0, or a false `resume_height`.
-2. An earlier stall at exactly that height, in which every member that is not named absent signed, and a hostile member that recorded it.
-3. That no later block reaches that quorum in time, as in conditions 2 and 3 of `bug-fork-after-lost-disks.md`.
-
-So it is the first limit of that file, with one more condition. A quorum that returns to images from one block later has confirmed disks,
-never consults rule R6, and forks without any hostile member. A nonce would narrow that limit, and would not remove it or change its remedy.
-Unlike the return to an image, this case is not impossible to prevent. Rule R6 is idle after a restart or a power cut, so a nonce would
-cost nothing there. Its cost is in the upgrade from 0.2.0, where all 150 nodes wait. None of these options was built:
-
-| Option | Why not |
-|---|---|
-| Each member signs each waiting node's boot id | Sums need one message. One collection took 150 s in a valley of 150 nodes, and the upgrade would need 150 of them on one channel. |
-| One nonce from the leader, or from the block in the poll | A hostile leader repeats the recorded one, unless it provably includes the waiting node's own boot id |
-| Sign the date or the grid time too | Both come from the restored disks, from liars, or from host clocks that may lack a chip |
-| Sign the hash of a list of all waiting nodes' boot ids | Sound. It needs a collector that may be hostile, and so has to rotate, and relays for the list. Each node that restarts starts the collection again, during an upgrade in which nodes start over days. |
-
-The last option is the one to build if a deployment keeps backups from before 0.3.0.
+That signature had no nonce, so a hostile member could replay an earlier stall's. [height-challenges.md](height-challenges.md) has the fix.

@@ -36,3 +36,19 @@ Each poll then needs 100 of 101 votes. Neither the second votes nor the longer p
 **Test.** `few_entries_come_near_the_deadline_in_a_valley_under_common_loss`. Before the fix, its five runs had 30 to 374 rows over 33 s.
 
 **Cost.** About 1 s of mean latency under common loss. Other channels get the same plans as before.
+
+## A crash that includes the leader
+
+`mass_crash_valley_common` missed on 7 of seeds 62001 to 62024. Two traced runs had the same course:
+
+| Step | Takes |
+|---|---|
+| A successor gets a lease, after serving the nodes that lack the last certificate | 13 to 18 s |
+| It collects, notarizes and finalizes a block, and each poll needs 100 of 101 votes | 15 to 16 s |
+| The lease limits that block to about 15 entries per depot. The busiest depots' oldest entries wait for the next. | |
+| Their complaint ends the term with that block notarized. An election and another poll follow. | 17 to 18 s in all |
+
+Entries that had waited for 15 to 20 s before the crash are late with the first block, and those of busy depots with the second.
+
+**Failed.** Finalizing an overdue block before a release, together with serving laggards in a trial's first retry: the same 7 runs missed, with 273 late entries against 271.
+Shares in proportion to the backlog were not built: the share was already down to the guaranteed rate's.

@@ -28,3 +28,11 @@ took over a minute, and the longest still 284 s.
 The nodes that repeat bids, and the candidates of the fallback order, were drawn from all depots. With 4 members of 300, a bid was
 seldom repeated, and an order of 25 candidates held a member one time in three. Both are now drawn from the members.
 Seeds 0 to 7 of the restart at 300 depots took 35 to 93 s before, and one never resumed; now all take under 60 s.
+
+## Two trials in lockstep
+
+One restart of four members of 300 took 87 s. Two candidates became eligible with the same owner frame, and claimed the same slot. Their plans had equal lengths, so
+neither heard the other for the whole trial of 27 s. A leader stopped only after three aborted plans, and a small committee's plans are too short to be aborted.
+
+Unanswered polls of a trial now count too. With the same limit for all, both candidates stopped together, and the restart took 68 s. The limit now depends
+on the node's index, and it takes 46 s.

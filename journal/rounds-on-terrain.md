@@ -54,3 +54,14 @@ The default has A, B, C and contention windows, with 0.1 expected failures. Unde
 
 Two side valleys take about 11 s per round, which is near the longest lease. Each backbone sends in its own windows although the side valleys
 cannot hear each other, so they could share them. Parity and manifests (D10, D11) are not used on terrain, because few nodes overhear most chunks.
+
+## Two runs that did not complete
+
+Both were traced, and neither was fixed. In each, the ledger kept committing, but only about 21 of 40 entries/s.
+
+- **Two side valleys, seed 91008.** At 164 s a poll with two new backbones outlasted a contested lease. For 55 s, candidates at both ends of the valley then
+  overlapped each other's trials. The load had begun by then.
+- **`random`, seed 91137**, with 49 `garbage` nodes in a valley under common loss. Hostile leaders stalled for 13 s per term.
+
+The backlog then sustains itself. A block is limited by one lease, and on the ridge its proposal takes 4 to 6 s for about 3 kB. Every block is overdue, so it gets a
+poll of its own (rule E6), and takes 20 to 25 s in all. Every depot complains, so each term ends after about 43 s, and each election costs 2 to 20 s.

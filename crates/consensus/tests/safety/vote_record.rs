@@ -252,7 +252,7 @@ fn a_hostile_member_cannot_speak_for_the_depot_with_a_later_block() {
     assert_eq!(list_awaited_depots(&script), [PEERS[2]]);
 }
 
-/// `PEERS[0]` has recorded the challenge and the signatures of the upgrade's stall; see `journal/absent-depots.md`.
+/// `PEERS[0]` has recorded the challenge and the signatures of the upgrade's stall; see `journal/height-challenges.md`.
 #[test]
 fn a_replay_of_signed_heights_does_not_permit_a_vote_at_a_decided_height() {
     let mut script = Script::new();
