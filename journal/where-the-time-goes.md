@@ -113,3 +113,8 @@ The virtual machine waited for its host's cores in both third runs. The table ha
 
 **What stands in the way.** Nodes still wait for the channel, and the last entries are still those that miss a proposal. Even an entry that misses none can wait
 for 5.9 s, since votes take 1.12 s of each round of 2.18 s. [The round's budget](round-budget.md) has the alternatives that were computed.
+
+## Question for many machines, before the release
+
+Have the fixes of leadership ended the regressions above without causing others, and which figures does the release have? As before, that needs about 1,300 runs at full size,
+now on the unused seeds from 120001, while the development machine runs the tests. Twelve machines with 8 cores run them, and the comparison with the outside engines.
