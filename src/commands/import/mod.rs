@@ -7,7 +7,7 @@ mod report;
 mod submitter;
 
 use std::collections::HashSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -15,8 +15,8 @@ use slotledger_ceremony::files::read_json;
 use slotledger_client::{Client, ClientError};
 use slotledger_ledger::{Date, EntryKind, Genesis, Operation, Question, Registration};
 use slotledger_records::import::{
-    Answers, Content, ImportOptions, Messages, ParsedFile, PlanInput, check_unread_parts, parse_kind, plan_import,
-    prepare_series,
+    Answers, Content, ImportOptions, Messages, ParsedFile, PlanInput, check_unread_parts, parse_kind,
+    parse_source_name, plan_import, prepare_series,
 };
 
 pub use self::format::FormatArguments;
@@ -131,16 +131,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-/// Returns the name of the file's source, without the extension of a spreadsheet.
-fn get_source_name(path: &Path, answers: &Answers) -> String {
-    let Some(name) = &answers.source else { return path.file_stem().unwrap_or_default().to_string_lossy().into() };
-    let is_extension = |text: &str| ["csv", "tsv", "txt", "xlsx"].iter().any(|it| it.eq_ignore_ascii_case(text));
-    name.rsplit_once('.')
-        .filter(|(_, extension)| is_extension(extension))
-        .map_or(name.as_str(), |(stem, _)| stem)
-        .to_owned()
-}
-
 /// Prints the rows of `file`. An unread part is no failure, because the node may have the user's answer.
 fn check_file(arguments: &Arguments, mut file: Spreadsheet, answers: &Answers) -> anyhow::Result<()> {
     let genesis = arguments.genesis_path.as_deref().map(read_json::<Genesis>).transpose()?;
@@ -191,7 +181,8 @@ impl Importer<'_> {
         let catalog = node.retry(Client::get_catalog)?;
         let mut depot = node.read_depot_state(&catalog)?;
         let history = arguments.proposal_path.is_none().then(|| node.read_history(&mut depot, &catalog)).transpose()?;
-        let source = &get_source_name(&arguments.file, answers);
+        let file_stem = arguments.file.file_stem().unwrap_or_default().to_string_lossy();
+        let source = &answers.source.as_deref().map_or(&*file_stem, parse_source_name).to_owned();
         (file.options.depot, file.options.catalog, file.options.source) =
             (Some(depot.clone()), Some(catalog.clone()), source.clone());
         let ParsedFile { content, identity, unread_parts, messages } = file.parse_rows()?;

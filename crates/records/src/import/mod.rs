@@ -24,7 +24,7 @@ pub use self::{
     plan::{
         note::ImportNote,
         planner::{Differences, KeptRow, Plan, PlanInput, plan_import},
-        source::RowSource,
+        source::{RowSource, parse_source_name},
         steps::Step,
         submission::{Submission, SubmissionState},
         unread::check_unread_parts,

@@ -11,7 +11,7 @@ use slotledger_ledger::{
 };
 use slotledger_records::import::{
     Answers, Content, DepotState, ImportNote, ImportOptions, Messages, Plan, PlanInput, Prediction, RowSource,
-    Submission, SubmissionState, check_unread_parts, parse_file, plan_import, prepare_series,
+    Submission, SubmissionState, check_unread_parts, parse_file, parse_source_name, plan_import, prepare_series,
 };
 
 use crate::{format_request, parse_date};
@@ -270,7 +270,7 @@ impl Node {
         let Arguments { ignore_other_columns, ignore_text, .. } = arguments;
         let answers = &Answers { ignore_other_columns, ignore_text, ..arguments.answers };
         let options = ImportOptions {
-            source: answers.source.clone().unwrap_or(self.name.clone()),
+            source: answers.source.as_deref().map_or(self.name.as_str(), parse_source_name).to_owned(),
             column_overrides: arguments.ignore_column.into_iter().map(|name| (name, None)).collect(),
             id_prefix: arguments.id_prefix,
             date: arguments.date,

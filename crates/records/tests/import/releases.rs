@@ -64,3 +64,14 @@ fn a_file_whose_units_or_bins_the_first_release_ignored_is_not_booked_again() {
         node.assert_asked(file, "", "unmatched_entries", "entry 0 ");
     }
 }
+
+#[test]
+fn the_name_rule_finds_a_sheet_whose_name_release_0_3_0_shortened() {
+    // What that release recorded for `receipts final.csv`, except the date: `name` is the hash of `receipts`.
+    let source = json!({"file": "cc7d3bf6be72fa54-65ed6965", "name": "128724a9ed14c079", "date": "2027-02-08"});
+    let (mut node, file) = (Node::new(), "date,kind,item,quantity\n2027-02-09,receive,rice,100\n");
+    let request = json!({"kind": "receive", "item": "rice", "quantity": 100});
+    node.type_entry_with_id("row-0123456789abcdef/1/cc7d3bf6be72fa54-65ed6965", Some(&source.to_string()), request);
+    node.clone().rename_file("other final").assert_booked(file, "--source-by name", &["receive rice 100"]);
+    node.rename_file("receipts final").assert_asked(file, "--source-by name", "changed_rows", "differs from entry 0 ");
+}

@@ -128,8 +128,77 @@ fn a_file_that_breaks_its_rule_names_its_source() {
     let (second_sheet, corrected_file) = (RECEIPT.replace("50", "60"), RECEIPT.replace("02-08", "02-09"));
     node.assert_asked(&second_sheet, "", "changed_rows", "--source with an unused name");
     node.assert_booked(&second_sheet, "--source truck-2", &["receive rice 60"]);
-    let options = "--source receipts@2027-02-08 --changed-rows reverse";
+    let options = "--source receipts --changed-rows reverse";
     node.assert_booked(&corrected_file, options, &["receive rice 50", "reverse target_sequence=0"]);
+}
+
+#[test]
+fn the_offered_source_of_a_file_with_two_extensions_is_its_own() {
+    let (mut node, file) = (create_node(RECEIPT, "").rename_file("receipts.csv"), "kind,item,qty\nreceive,rice,7\n");
+    let options = find_source_option(&mut node, file, "new sheet");
+    node.assert_booked(file, &options, &["receive rice 7"]);
+    let file = file.replace('7', "8");
+    let options = find_source_option(&mut node, &file, "with entry 1 ") + " --changed-rows reverse";
+    node.assert_booked(&file, &options, &["receive rice 8", "reverse target_sequence=1"]);
+}
+
+#[test]
+fn a_source_can_be_named_by_the_path_of_its_file() {
+    for source in ["receipts.CSV", "./receipts.csv", "inbox/receipts.xlsx"] {
+        let (file, options) = (ROWS.replace("60", "65"), format!("--source {source} --changed-rows reverse"));
+        create_node(ROWS, "").assert_booked(&file, &options, &["receive diesel 65", "reverse target_sequence=1"]);
+    }
+}
+
+#[test]
+fn a_stored_rule_does_not_join_two_sources() {
+    for rule in ["date", "columns"] {
+        let mut node = create_node(RECEIPT, &format!("--source-by {rule}"));
+        node.import_file(&RECEIPT.replace("50", "60"), "--source truck-2").unwrap();
+        let file = format!("{RECEIPT}2027-02-08,receive,rice,60\n");
+        for options in [String::new(), format!("--source-by {rule}")] {
+            let Err(Stop::Question(question)) = node.import_file(&file, &options) else {
+                panic!("{rule}: no question")
+            };
+            assert_eq!(question.code, "source");
+            assert!(question.answers.iter().all(|answer| answer.fields.get("source_by") != Some(&json!(rule))));
+        }
+        let options = find_source_option(&mut node, &file, "with entry 0 ") + " --matching-rows book";
+        node.assert_booked(&file, &options, &["receive rice 60"]);
+    }
+}
+
+#[test]
+fn the_date_rule_holds_for_other_dates_after_a_second_sheet_of_one_date() {
+    let mut node = create_node(RECEIPT, "--source-by date");
+    node.import_file(&RECEIPT.replace("50", "60"), "--source truck-2").unwrap();
+    node.assert_booked(&RECEIPT.replace("02-08", "02-09"), "", &["receive rice 50"]);
+}
+
+#[test]
+fn a_row_that_an_excerpt_omitted_can_be_cancelled() {
+    let header = "id,kind,item,qty,status\n";
+    let mut node = create_node(&format!("{header}a,receive,rice,50,\nb,receive,rice,7,\n"), "");
+    node.import_file(&format!("{header}b,receive,rice,7,\n"), "--changed-rows skip").unwrap();
+    let file = format!("{header}a,receive,rice,50,cancelled\nb,receive,rice,7,\n");
+    node.assert_asked(&file, "", "changed_rows", "entry 0 ");
+    node.clone().assert_booked(&file, "--changed-rows skip", &[]);
+    node.assert_booked(&file, "--changed-rows reverse", &["reverse target_sequence=0"]);
+}
+
+#[test]
+fn a_complete_log_corrects_a_row_that_an_excerpt_omitted() {
+    let (middle_row, last_row) = ("2027-02-09,receive,oil,9\n", "2027-02-10,receive,diesel,4\n");
+    let file = format!("{RECEIPT}{middle_row}{last_row}");
+    let mut node = create_node(&file, "--source-by columns");
+    node.import_file(&format!("date,kind,item,qty\n{last_row}"), "--changed-rows skip").unwrap();
+    let file = file.replace("02-08", "02-07");
+    node.assert_asked(&file, "--matching-rows skip", "changed_rows", "differs from entry 0 ");
+    node.assert_booked(
+        &file,
+        "--matching-rows skip --changed-rows reverse",
+        &["receive rice 50", "reverse target_sequence=0"],
+    );
 }
 
 #[test]
@@ -138,7 +207,7 @@ fn a_rule_holds_only_for_its_columns_and_for_a_file_with_its_key_until_it_is_wit
     node.assert_asked(&next_file.replace("qty", "quantity"), "", "source", "");
     node.assert_asked("date,kind,item,qty\n", "", "source", "");
     create_node(RECEIPT_WITH_ID, "--source-by id").assert_asked("id,kind,item,qty\n", "", "source", "");
-    node.import_file(RECEIPT, "--source receipts@2027-02-08 --source-by question").unwrap();
+    node.import_file(RECEIPT, "--source receipts --source-by question").unwrap();
     node.assert_asked(&next_file, "", "source", "");
 }
 

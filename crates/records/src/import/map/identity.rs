@@ -100,6 +100,11 @@ impl FileIdentity {
     pub(crate) fn has_cells_of(&self, other_hash: &str) -> bool {
         self.hash.split('-').next() == other_hash.split('-').next()
     }
+
+    /// Returns whether that file had the same name.
+    pub(crate) fn has_name_of(&self, other_hash: &str) -> bool {
+        self.hash.split(['-', '@']).nth(1) == other_hash.split(['-', '@']).nth(1)
+    }
 }
 
 impl ImportedEntry {

@@ -162,9 +162,8 @@ impl<'a> Claims<'a> {
 
     /// Opens the rows that pass `is_released`, and withdraws their claims.
     pub fn release_rows(&mut self, is_released: impl Fn(&RowLine, Option<&BookedLine>) -> bool) {
-        for row in
-            self.rows.iter_mut().filter(|row| is_released(row, row.booked_index.map(|it| &self.history.lines[it])))
-        {
+        let lines = &self.history.lines;
+        for row in self.rows.iter_mut().filter(|row| is_released(row, row.booked_index.map(|index| &lines[index]))) {
             row.booked_index.take().inspect(|&index| self.is_claimed[index] = false);
             (row.is_changed, row.is_matching) = (false, false);
         }
@@ -176,12 +175,8 @@ impl<'a> Claims<'a> {
     }
 
     /// Iterates over the booked lines that no row has claimed.
-    pub fn iter_free_lines(&self) -> impl Iterator<Item = &BookedLine<'a>> {
-        self.history
-            .lines
-            .iter()
-            .zip(&self.is_claimed)
-            .filter(|(_, is_claimed)| !**is_claimed)
-            .map(|(booked, _)| booked)
+    pub fn iter_free_lines(&self) -> impl DoubleEndedIterator<Item = &BookedLine<'a>> {
+        let lines = self.history.lines.iter().zip(&self.is_claimed);
+        lines.filter(|(_, is_claimed)| !**is_claimed).map(|(booked, _)| booked)
     }
 }

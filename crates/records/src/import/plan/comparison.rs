@@ -63,14 +63,11 @@ pub(super) fn compare_ids<'a>(claims: &mut Claims<'a>, scope: &mut Scope<'a>, de
 /// Returns whether `row` is an issue of an earlier ration period, and an import charged `booked` to the present one.
 fn is_charged_later(row: &RowLine, booked: &BookedLine, depot: &DepotState) -> bool {
     let period = depot.ration_periods.get(row.line.item).filter(|_| row.line.request.household.is_some());
+    let (start_date, submitted_on) = (period.map(|period| period.start), booked.submission.submitted_on);
     booked.linked_line.is_none()
         && booked.source.is_some()
         && booked.line.date.is_none()
-        && row
-            .line
-            .date
-            .zip(period)
-            .is_some_and(|(date, period)| date < period.start && period.start <= booked.submission.submitted_on)
+        && row.line.date.zip(start_date).is_some_and(|(date, start)| date < start && start <= submitted_on)
 }
 
 /// Pairs the rows without ids that pass `is_row` with the equal lines in `scope`.
@@ -170,11 +167,8 @@ pub(super) fn find_matching_lines(claims: &mut Claims, scope: &Scope, depot: &De
     row_indexes.extend(claims.claim_lines(
         |row| if is_row(row) { list_name_keys(&row.line, row.has_id().then_some(&row.entry.id)) } else { Vec::new() },
         |booked| {
-            if is_foreign(booked) && booked.is_standing() {
-                list_name_keys(&booked.line, booked.ids.first().map(|id| &**id))
-            } else {
-                Vec::new()
-            }
+            let id = booked.ids.first().map(|id| &**id);
+            if is_foreign(booked) && booked.is_standing() { list_name_keys(&booked.line, id) } else { Vec::new() }
         },
         |row, booked| row.may_have_date(booked.line.date, booked),
     ));

@@ -27,8 +27,8 @@ pub(crate) struct BookedLine<'a> {
     /// Whether a file gave it one of `ids`.
     pub has_row_id: bool,
     pub uuid_hash: Option<&'a str>,
-    /// The names of the sources that need no row for it.
-    pub detached_by: Vec<&'a str>,
+    /// The files whose sources need no row for it.
+    pub detached_by: Vec<&'a RowSource>,
     /// Its sheet: a file with all its versions, which may have several names.
     pub sheet: Option<&'a str>,
 }
@@ -58,7 +58,7 @@ impl<'a> BookedLine<'a> {
     /// Returns whether the source `name` needs no row for it. Another source's answer does not bind the line's own.
     pub fn is_detached(&self, name: &str) -> bool {
         let is_own = self.source.is_some_and(|source| source.name == name);
-        if is_own { self.detached_by.contains(&name) } else { !self.detached_by.is_empty() }
+        self.detached_by.iter().any(|source| !is_own || source.name == name)
     }
 
     /// Returns the stated date, or else the dates on which it may have been submitted.
@@ -142,15 +142,14 @@ impl<'a> History<'a> {
             find_entry(&link.entry).inspect(|&entry_index| self.apply_link(link, entry_index));
         }
         for note in notes {
-            let name = note.source.name.as_str();
             for (keys, is_detached) in [(&note.detached, true), (&note.attached, false)] {
                 for (entry, line_index) in keys {
                     let Some(index) = find_entry(entry).and_then(|it| self.line_ranges[it].clone().nth(*line_index))
                     else {
                         continue;
                     };
-                    let names = &mut self.lines[index].detached_by;
-                    if is_detached { names.push(name) } else { names.clear() }
+                    let sources = &mut self.lines[index].detached_by;
+                    if is_detached { sources.push(&note.source) } else { sources.clear() }
                 }
             }
         }

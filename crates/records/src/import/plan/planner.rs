@@ -110,7 +110,7 @@ pub fn plan_import(input: PlanInput) -> Plan {
     let mut plan = Plan { question: input.unread_question.cloned(), ..Plan::default() };
     // The depot's first file is new, but a layout needs only one question if this one joins the other.
     if !scope.is_stated && (plan.question.is_some() || claims.history.lines.iter().any(|it| it.source.is_some())) {
-        let question = ask_for_source(&claims, file, input.source, catalog);
+        let question = ask_for_source(&claims, &scope, catalog);
         plan.question = plan.question.into_iter().chain([question]).reduce(join_questions);
     }
     compare_ids(&mut claims, &mut scope, depot);
@@ -132,10 +132,11 @@ pub fn plan_import(input: PlanInput) -> Plan {
         if answers.matching_rows.is_none() {
             plan.question.get_or_insert_with(|| ask_about_matching_rows(&plan.differences.matching));
         }
-        scope
-            .add_sheets(&claims, claims.iter_pairs().filter(|(row, _)| row.is_matching).filter_map(|(_, it)| it.sheet));
+        let matching_pairs = claims.iter_pairs().filter(|(row, _)| row.is_matching);
+        scope.add_sheets(&claims, matching_pairs.filter_map(|(_, booked)| booked.sheet));
         compare_versions(&mut claims, &scope, &answers.new_lines);
     }
+    scope.is_complete = claims.iter_pairs().any(|(_, it)| it.is_standing() && it.is_detached(&scope.name.hash));
 
     plan.source = scope.name.label.clone();
     if plan.source != input.source {

@@ -6,6 +6,7 @@ use slotledger_ledger::{Catalog, EntryKind, Question};
 use super::{
     claims::{Claims, RowLine},
     history::BookedLine,
+    note::ImportNote,
     sheets::Scope,
     submission::describe_request,
 };
@@ -31,11 +32,8 @@ pub(super) fn describe_pairs(
 
 pub(super) fn describe_entries(lines: &[&BookedLine], catalog: &Catalog) -> Vec<String> {
     let mut entry_indexes = FxHashSet::default();
-    lines
-        .iter()
-        .filter(|booked| entry_indexes.insert(booked.entry_index))
-        .map(|booked| booked.submission.describe(catalog))
-        .collect()
+    let first_lines = lines.iter().filter(|booked| entry_indexes.insert(booked.entry_index));
+    first_lines.map(|booked| booked.submission.describe(catalog)).collect()
 }
 
 pub(super) fn ask_about_matching_rows(descriptions: &[String]) -> Question {
@@ -70,24 +68,19 @@ pub(super) fn ask_about_changed_rows(descriptions: &[String], has_used_id: bool)
 
 /// Returns the standing lines without a recorded source that may be removed or corrected rows of the file, newest first.
 pub(super) fn list_unmatched_lines<'c, 'a>(claims: &'c Claims<'a>, scope: &Scope) -> Vec<&'c BookedLine<'a>> {
-    let checked_sequences = claims
-        .history
-        .notes
-        .iter()
-        .map(|note| note.final_sequence.max(note.checked_sequence.filter(|_| note.source.name == scope.name.hash)));
-    let checked_sequence = checked_sequences.max().flatten();
+    let is_own = |note: &ImportNote| note.source.name == scope.name.hash;
+    let notes = claims.history.notes.iter();
+    let checked_sequence = notes.flat_map(|it| it.final_sequence.max(it.checked_sequence.filter(|_| is_own(it)))).max();
     // Releases 0.1.0 and 0.2.0 recorded only the id of a row that has one, as any program does.
     let has_matching_id = claims.iter_pairs().any(|(row, booked)| booked.source.is_none() && !row.is_matching);
-    let mut lines = Vec::from_iter(claims.iter_free_lines().filter(|booked| {
+    Vec::from_iter(claims.iter_free_lines().rev().filter(|booked| {
         booked.is_standing()
             && booked.line.kind != EntryKind::Reverse
             && booked.submission.sequence > checked_sequence
             && booked.source.is_none()
             && (booked.submission.has_lost_source() || has_matching_id && !booked.submission.has_random_id())
             && !scope.contains(booked)
-    }));
-    lines.reverse();
-    lines
+    }))
 }
 
 pub(super) fn ask_about_unmatched_entries(descriptions: &[String]) -> Question {

@@ -20,58 +20,67 @@ const MAX_SOURCE_COUNT: usize = 5;
 pub(super) struct Scope<'a> {
     pub file: &'a FileIdentity,
     pub name: SourceName,
-    /// What `name` starts with.
-    stem: String,
+    /// The value of `--source`, or else the name of the file. `name` starts with it.
+    given_name: &'a str,
     /// The sheets of which the file is a version.
     pub sheets: BTreeSet<&'a str>,
     /// The rule that the user has stated for the file's columns.
     pub rule: Option<SourceRule>,
     /// If the user has not stated the source, `name` and `sheets` are provisional.
     pub is_stated: bool,
+    /// Whether the file has a row again that an earlier version omitted.
+    pub is_complete: bool,
     /// The ids that the node has.
     pub used_ids: FxHashSet<&'a str>,
 }
 
 impl<'a> Scope<'a> {
-    /// `given_name` is the value of `--source`, or else the name of the file.
-    pub fn new(claims: &Claims<'a>, file: &'a FileIdentity, given_name: &str, answers: &Answers) -> Self {
+    pub fn new(claims: &Claims<'a>, file: &'a FileIdentity, given_name: &'a str, answers: &Answers) -> Self {
         let history = &claims.history;
         let rule = answers.source_by.or(history.get_rule(file));
-        let (name, stem) = (SourceName::new(given_name), given_name.to_owned());
+        let (name, sheets) = (SourceName::new(given_name), BTreeSet::new());
         let used_ids = history.submissions.iter().map(|submission| submission.id.as_str()).collect();
-        let mut scope = Self { file, name, stem, sheets: BTreeSet::new(), rule, is_stated: true, used_ids };
+        let mut scope = Self { file, name, given_name, sheets, rule, is_stated: true, is_complete: false, used_ids };
         let entries = claims.rows.iter().map(|row| row.entry).chain(&file.cancelled_entries);
         let dates = BTreeSet::from_iter(entries.filter_map(|entry| entry.date));
         let ids = FxHashSet::from_iter(claims.rows.iter().filter(|row| row.has_id()).map(|row| &*row.entry.id));
         let has_id = |booked: &&BookedLine| scope.has_id(booked) || booked.ids.iter().any(|id| ids.contains(&**id));
         let id_sheets = BTreeSet::from_iter(history.lines.iter().filter(has_id).filter_map(|booked| booked.sheet));
-        match (answers.source.as_ref().map_or(rule, |_| Some(SourceRule::Name)), dates.first()) {
-            (Some(SourceRule::Name), _) => scope.sheets.extend(history.get_sheet(&scope.name.hash)),
-            (Some(SourceRule::Date), Some(first_date)) => {
-                let lines = history.lines.iter().filter(|booked| {
-                    booked
-                        .source
-                        .is_some_and(|it| it.has_columns_of(file) && it.date.is_some_and(|it| dates.contains(&it)))
-                });
-                scope.sheets.extend(lines.filter_map(|booked| booked.sheet));
-                scope.stem = format!("{given_name}@{first_date}");
+        let file_rule = answers.source.as_ref().map_or(rule, |_| Some(SourceRule::Name));
+        // The sheets that the rule selects, each with the date by which it does.
+        let selected_sheets: Option<BTreeSet<_>> = match file_rule {
+            Some(SourceRule::Name) => {
+                // Release 0.3.0 removed suffixes such as `(2)` from `RowSource::name`, but not from `RowSource::file`.
+                let sources = history.iter_sources().filter(|it| it.label.is_none() && file.has_name_of(&it.file));
+                let names = sources.map(|source| &source.name).chain([&scope.name.hash]);
+                scope.sheets.extend(names.filter_map(|name| history.get_sheet(name)));
+                Some(BTreeSet::new())
             }
-            (Some(SourceRule::Id), _) if claims.has_ids(file) => {}
-            (Some(SourceRule::Columns), _) => {
+            Some(SourceRule::Date) if !dates.is_empty() => {
+                let lines = history.lines.iter().filter(|it| it.source.is_some_and(|it| it.has_columns_of(file)));
+                Some(lines.filter_map(|it| Some((Some(dates.get(&it.source?.date?)?), it.sheet?))).collect())
+            }
+            Some(SourceRule::Id) if claims.has_ids(file) => Some(BTreeSet::new()),
+            Some(SourceRule::Columns) => {
                 let sources = history.iter_sources().filter(|source| source.has_columns_of(file));
-                scope.sheets.extend(sources.filter_map(|source| history.get_sheet(&source.name)));
+                Some(sources.filter_map(|source| Some((None, history.get_sheet(&source.name)?))).collect())
             }
-            _ => scope.is_stated = !id_sheets.is_empty(),
-        }
+            _ => None,
+        };
+        // A new rule joins the earlier sheets, but a stored one must not join those that `--source` has separated.
+        let is_unique = |it: &BTreeSet<(_, _)>| it.iter().is_sorted_by(|left, right| left.0 < right.0);
+        let selected_sheets = selected_sheets.filter(|it| is_unique(it) || rule != history.get_rule(file));
+        scope.is_stated = selected_sheets.is_some() || !id_sheets.is_empty();
+        scope.sheets.extend(selected_sheets.into_iter().flatten().map(|(_, sheet)| sheet));
         scope.sheets.extend(history.get_sheet(&file.hash));
-        scope.name = find_name(claims, &scope.stem, |sheet| scope.sheets.contains(sheet) || id_sheets.contains(sheet));
+        scope.name = find_name(claims, given_name, |sheet| scope.sheets.contains(sheet) || id_sheets.contains(sheet));
         scope
     }
 
     /// Makes the file a version of `sheets` too.
     pub fn add_sheets(&mut self, claims: &Claims, sheets: impl Iterator<Item = &'a str>) {
         self.sheets.extend(sheets);
-        self.name = find_name(claims, &self.stem, |sheet| self.sheets.contains(sheet));
+        self.name = find_name(claims, self.given_name, |sheet| self.sheets.contains(sheet));
     }
 
     pub fn is_in_sheets(&self, booked: &BookedLine) -> bool {
@@ -91,7 +100,11 @@ impl<'a> Scope<'a> {
     }
 
     pub fn contains(&self, booked: &BookedLine) -> bool {
-        (self.is_in_sheets(booked) || self.has_id(booked)) && !booked.is_detached(&self.name.hash)
+        // The answer for a file that omitted the row holds neither for one that cancels it, nor for a complete one.
+        let is_answered = || booked.detached_by.iter().any(|source| source.file == self.file.hash);
+        (self.is_in_sheets(booked) || self.has_id(booked))
+            && (!booked.is_detached(&self.name.hash)
+                || booked.is_standing() && (self.is_complete || self.has_id(booked) && !is_answered()))
     }
 }
 
@@ -102,23 +115,25 @@ fn find_name(claims: &Claims, stem: &str, is_own: impl Fn(&str) -> bool) -> Sour
     names.find(|name| claims.history.get_sheet(&name.hash).is_none_or(&is_own)).expect("the number of sheets is finite")
 }
 
-pub(super) fn ask_for_source(claims: &Claims, file: &FileIdentity, given_name: &str, catalog: &Catalog) -> Question {
-    let has_dates = claims.rows.iter().any(|row| row.entry.date.is_some());
+pub(super) fn ask_for_source(claims: &Claims, scope: &Scope, catalog: &Catalog) -> Question {
+    let Scope { file, given_name, .. } = *scope;
+    let first_date = claims.rows.iter().find_map(|row| row.entry.date);
     let rules = [
         (claims.has_ids(file), "id", "Each new id is a new event. A correction keeps an id of its sheet"),
-        (has_dates, "date", "Each date has one sheet. A correction keeps a date of its sheet"),
+        (first_date.is_some(), "date", "Each date has one sheet. A correction keeps a date of its sheet"),
         (true, "name", "Each file name is one sheet. A correction keeps the name"),
         (true, "columns", "They are one log. Each file has the earlier rows again"),
     ];
-    let mut answers =
-        Vec::from_iter(rules.into_iter().filter(|(is_possible, ..)| *is_possible).map(|(_, rule, label)| {
-            Answer::new(format!("For all files with these columns: {label}"), json!({"source_by": rule}))
-        }));
+    let rules = rules.into_iter().filter(|(is_possible, rule, _)| *is_possible && json!(scope.rule) != *rule);
+    let mut answers = Vec::from_iter(rules.map(|(_, rule, label)| {
+        Answer::new(format!("For all files with these columns: {label}"), json!({"source_by": rule}))
+    }));
     let new_label = find_name(claims, given_name, |_| false).label;
     answers.push(Answer::new("Only this file: It is a new sheet", json!({"source": new_label})));
     let (name, mut sheets) = (SourceName::new(given_name), FxHashSet::default());
     let lines = claims.history.lines.iter().rev().filter_map(|booked| Some((booked, booked.source?)));
-    let lines = lines.clone().filter(|(_, source)| source.name == name.hash).chain(lines);
+    let dated_lines = lines.clone().filter(|(_, source)| source.date == first_date);
+    let lines = lines.clone().filter(|(_, source)| source.name == name.hash).chain(dated_lines).chain(lines);
     for (booked, source) in lines.filter(|(booked, _)| sheets.insert(booked.sheet)).take(MAX_SOURCE_COUNT) {
         let label = if source.name == name.hash { name.label.clone() } else { source.get_label() };
         let text = format!("Only this file: It is a version of the one with {}", booked.submission.describe(catalog));

@@ -87,10 +87,18 @@ pub(crate) struct SourceName {
     pub label: String,
 }
 
+/// Returns the name that a value of `--source` gives. The path of a spreadsheet gives that of its file.
+pub fn parse_source_name(text: &str) -> &str {
+    let is_extension = |text: &str| ["csv", "tsv", "txt", "xlsx"].iter().any(|it| it.eq_ignore_ascii_case(text));
+    let path = text.rsplit_once('.').filter(|(_, extension)| is_extension(extension));
+    path.and_then(|(path, _)| path.rsplit(std::path::is_separator).next()).unwrap_or(text)
+}
+
 impl SourceName {
     pub fn new(name: &str) -> Self {
         let given_hash = name.strip_prefix('#').filter(|text| text.len() == 16 && hex::decode(text).is_ok());
         let hash = given_hash.map_or_else(|| hash_bytes(name.to_lowercase().as_bytes()), str::to_owned);
-        Self { label: if name.len() <= MAX_LABEL_BYTES { name.to_owned() } else { format!("#{hash}") }, hash }
+        let is_valid_label = name.len() <= MAX_LABEL_BYTES && parse_source_name(name) == name;
+        Self { label: if is_valid_label { name.to_owned() } else { format!("#{hash}") }, hash }
     }
 }

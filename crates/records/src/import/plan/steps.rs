@@ -62,28 +62,18 @@ impl Scope<'_> {
     /// Returns the part of a source that names the file.
     pub fn create_file_source(&self) -> RowSource {
         let (name, label) = (self.name.hash.clone(), Some(self.name.label.clone()));
-        RowSource {
-            file: self.file.hash.clone(),
-            name,
-            label,
-            columns: Some(self.file.column_hash.clone()),
-            ..RowSource::default()
-        }
+        let (file, columns) = (self.file.hash.clone(), Some(self.file.column_hash.clone()));
+        RowSource { file, name, label, columns, ..RowSource::default() }
     }
 
     pub fn create_row_source(&self, entry: &ImportedEntry) -> RowSource {
+        let stocked_bins = entry.bins.iter().filter(|(_, is_stocked)| *is_stocked).map(|(hash, _)| *hash);
         RowSource {
             row: entry.identity.is_derived().then(|| entry.identity.cell_hash.clone()),
             uuid: entry.identity.uuid_hash.clone(),
             date: entry.date,
             time: entry.time,
-            bins: entry
-                .bins
-                .iter()
-                .filter(|(_, is_stocked)| *is_stocked)
-                .map(|(hash, _)| *hash)
-                .take(MAX_SOURCE_BIN_COUNT)
-                .collect(),
+            bins: stocked_bins.take(MAX_SOURCE_BIN_COUNT).collect(),
             is_derived: entry.identity.is_derived(),
             ..self.create_file_source()
         }
