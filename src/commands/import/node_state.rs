@@ -138,7 +138,7 @@ impl NodeReader<'_> {
         Ok(cards)
     }
 
-    /// Reads all of the depot's entries, and sets the end of the gap in `depot`.
+    /// Reads all of the depot's entries, and sets the dates of `depot` that follow from them.
     pub fn read_history(&self, depot: &mut DepotState, catalog: &Catalog) -> anyhow::Result<History> {
         let AtHeight { height, .. } = self.retry(|client| client.get_balances(Some(depot.index)))?;
         let mut submissions = Vec::new();
@@ -170,6 +170,9 @@ impl NodeReader<'_> {
             }
         }
         submissions.reverse();
+        for Submission { request, date, .. } in submissions.iter().filter(|it| it.state != SubmissionState::Rejected) {
+            depot.settlement_dates.extend(request.counterparty.zip(request.waybill).map(|waybill| (waybill, *date)));
+        }
         let last_id = submissions.last().map(|submission| submission.id.clone()).unwrap_or_default();
         Ok(History { submissions, last_id, height })
     }

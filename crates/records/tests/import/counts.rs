@@ -81,6 +81,10 @@ fn times_of_day_order_a_count_and_the_entries_of_its_date() {
     for file in [
         "date,item,counted\n2027-02-10 12:00,diesel,20000\n",
         "date,Time,item,counted\n2027-02-10,12:00 pm,diesel,20000\n",
+        "date,Time,item,counted\n2027-02-10,12pm,diesel,20000\n",
+        "date,Time,item,counted\n2027-02-10,12h00,diesel,20000\n",
+        "date,Time,item,counted\n2027-02-10,12.00,diesel,20000\n",
+        "date,Time,item,counted\n2027-02-10,1200 hrs,diesel,20000\n",
         "Date: 2027-02-10 12:00\nitem,counted\ndiesel,20000\n",
     ] {
         assert_eq!(get_change_after(&node, file, BOOKED), 700, "{file}");

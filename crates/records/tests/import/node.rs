@@ -237,10 +237,13 @@ impl Node {
         let get_period = |item: &slotledger_ledger::Item| {
             Some((item.code.clone(), item.get_period(parse_date(START_DATE), ledger.date())?))
         };
+        let settlements =
+            self.submissions.iter().filter_map(|it| Some((it.request.counterparty.zip(it.request.waybill)?, it.date)));
         let depot = DepotState {
             date: ledger.date(),
             ration_periods: catalog.items.iter().filter_map(get_period).collect(),
             waybills: ledger.iter_waybills(Some(0)).filter(|_| self.lists_waybills).collect(),
+            settlement_dates: settlements.collect(),
             gap_end_date: self.gap_end_date,
             ..DepotState::default()
         };

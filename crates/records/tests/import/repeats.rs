@@ -267,7 +267,7 @@ fn a_row_that_a_gap_may_hold_is_refused() {
 }
 
 #[test]
-fn a_reference_that_two_waybills_had_on_the_date_of_a_new_row_is_refused() {
+fn the_date_of_a_confirmation_selects_among_the_waybills_with_its_reference() {
     let load = json!({"kind": "transfer", "item": "rice", "quantity": 4, "counterparty": 0, "reference": "WB-77"});
     let create_file = |date| format!("date,kind,item,qty,waybill\n{date},confirm,rice,4,WB-77\n");
     let mut node = Node::new();
@@ -277,14 +277,8 @@ fn a_reference_that_two_waybills_had_on_the_date_of_a_new_row_is_refused() {
     node.send_load(load);
     node.assert_booked(&create_file("2027-02-10"), "", &[]);
     node = node.rename_file("second load");
-    for date in ["2027-02-11", "2027-02-12"] {
-        node.assert_refused(&create_file(date), "", "it may be waybill 1-1 or 1-3");
-    }
-    node.assert_booked(
-        &create_file("2027-02-12").replace("WB-77", "1-3"),
-        "",
-        &["confirm rice 4 counterparty=1 waybill=3"],
-    );
+    node.assert_refused(&create_file("2027-02-11"), "", "it may be waybill ");
+    node.assert_booked(&create_file("2027-02-12"), "", &["confirm rice 4 counterparty=1 waybill=3"]);
     node.assert_refused(
         &create_file("2027-02-12").replace("rice,4,WB-77", "oil,4,WB-78"),
         "--changed-rows book",
@@ -295,15 +289,17 @@ fn a_reference_that_two_waybills_had_on_the_date_of_a_new_row_is_refused() {
 #[test]
 fn a_dated_row_does_not_confirm_a_later_load_when_its_own_is_no_longer_listed() {
     let file = "date,kind,item,qty,waybill\n2027-02-02,confirm,rice,4,WB-77\n";
-    let parse_waybill = |file: &str| {
+    let parse_waybill = |file: &str, settlement_date| {
         let mut options = crate::create_catalog_options();
         let depot = options.depot.as_mut().unwrap();
         (depot.waybills[0].waybill, depot.waybills[0].sent_on) = (90, parse_date("2027-02-09"));
+        depot.settlement_dates.insert((3, 12), parse_date(settlement_date));
         crate::parse_entries(file, &options)[0].request.waybill
     };
-    assert_eq!(parse_waybill(file), None);
-    assert_eq!(parse_waybill(&file.replace("WB-77", "3-90")), Some(90));
-    assert_eq!(parse_waybill(&file.replace("02-02", "02-08")), Some(90));
+    assert_eq!(parse_waybill(file, "2027-02-02"), None);
+    assert_eq!(parse_waybill(&file.replace("WB-77", "3-90"), "2027-02-02"), Some(90));
+    // The sender has booked the waybill late.
+    assert_eq!(parse_waybill(file, "2027-01-20"), Some(90));
 }
 
 #[test]

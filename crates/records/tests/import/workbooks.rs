@@ -94,8 +94,7 @@ fn header_cell_that_is_merged_over_the_row_of_units_stays_a_name() {
 #[test]
 fn format_that_scales_a_quantity_is_refused() {
     let build = |format_code| build_formatted_workbook("kind,item,quantity", "receive,rice,12000", format_code);
-    for format_code in [r#"0.0," kg""#, "#,##0,", r#"[>=1000]0.0," t";0" kg""#, "0%", ";;;", r#""kg "0.0"#, r"00\-000"]
-    {
+    for format_code in [r#"0.0," kg""#, "#,##0,", r#"[>=1000]0.0," t";0" kg""#, "0%", ";;;", r#""kg "0.0"#] {
         assert_refused(build(format_code), 2, "number format");
     }
     for format_code in
@@ -188,11 +187,11 @@ fn text_in_strikethrough_is_refused() {
     ];
     let strike_cell =
         |row, column| build_workbook(&rows, |sheet| _ = sheet.set_cell_format(row, column, &struck).unwrap());
-    for (row, column) in [(0, 0), (1, 3), (1, 4), (2, 0), (2, 2), (2, 3), (2, 4)] {
+    for (row, column) in [(0, 0), (1, 3), (2, 0), (2, 2), (2, 3)] {
         assert_refused(strike_cell(row, column), u64::from(row) + 1, "has text in strikethrough");
     }
-    // A blank cell, and one of a cancelled row.
-    for (row, column) in [(2, 5), (3, 3)] {
+    // An ignored cell, a blank one, and one of a cancelled row.
+    for (row, column) in [(1, 4), (2, 4), (2, 5), (3, 3)] {
         assert_entries(strike_cell(row, column), &["receive diesel 700"]);
     }
     let write_runs = |column, format: &Format| {
@@ -200,10 +199,9 @@ fn text_in_strikethrough_is_refused() {
             _ = sheet.write_rich_string(2, column, &[(format, "50"), (&plain, " 500")]).unwrap()
         })
     };
-    for column in [3, 4] {
-        assert_refused(write_runs(column, &struck), 1, "a part of a cell's text is in strikethrough");
-    }
+    assert_refused(write_runs(3, &struck), 3, "\"50 500\" has text in strikethrough");
     assert_entries(write_runs(3, &Format::new().set_bold()), &["receive diesel 50500"]);
+    assert_entries(write_runs(4, &struck), &["receive diesel 700"]);
 }
 
 #[test]
@@ -217,4 +215,10 @@ fn conditional_strikethrough_is_refused_without_a_column_of_statuses() {
     assert_refused(build("mark", Format::new().set_font_strikethrough()), 1, "a conditional format may strike out");
     assert_entries(build("status", Format::new().set_font_strikethrough()), &["receive diesel 700"]);
     assert_entries(build("mark", Format::new().set_bold()), &["receive diesel 700"]);
+}
+
+#[test]
+fn card_has_the_text_between_the_digits_of_its_format() {
+    let file = build_formatted_workbook("kind,item,quantity,card", "issue,rice,5,41200731", r#""SV-"0000\-00000"#);
+    assert_entries(file, &["issue rice 5 household=SV-0412-00731"]);
 }

@@ -369,23 +369,21 @@ impl<'a> Header<'a> {
         Ok(())
     }
 
-    /// Fails if a value of `row` is struck out, unless the user has excluded its column.
-    pub fn check_strikethrough(&self, row: &Row) -> Result<(), String> {
-        let is_included = |index: usize| self.cells.get(index).is_none_or(|cell| cell.role != Role::Excluded);
-        let cells =
-            row.displays.iter().filter(|(index, display)| *display == CellDisplay::Struck && is_included(*index));
-        cells.filter_map(|(index, _)| row.get_value(*index)).next().map_or(Ok(()), |value| {
-            Err(format!("{value:?} has text in strikethrough; delete it, remove the format, or mark its row cancelled"))
-        })
-    }
-
     /// Fails if a cell that is read holds a formula's error, or is not what the worksheet shows.
     pub fn check_cells(&self, row: &Row) -> Result<(), String> {
         if row.is_hidden {
             return Err("the row is hidden or filtered out; show it to import it, or delete it".to_owned());
         }
         let get_read_cell = |cell_index: usize| self.cells.get(cell_index).filter(|cell| cell.is_read());
-        self.check_strikethrough(row)?;
+        // People also cancel a row by striking out its name or its number.
+        let is_significant = |cell_index: usize| {
+            let is_excluded = self.cells.get(cell_index).is_some_and(|cell| cell.role == Role::Excluded);
+            get_read_cell(cell_index).is_some()
+                || !is_excluded && row.values().next().is_some_and(|(first, _)| first == cell_index)
+        };
+        if let Some((_, value)) = row.iter_struck_values().find(|&(cell_index, _)| is_significant(cell_index)) {
+            return Err(format!("{}, or mark the row cancelled in a column status", describe_strikethrough(value)));
+        }
         for &(cell_index, display) in row.displays.iter().filter(|(index, _)| row.get_value(*index).is_some()) {
             // A row of one value is a title.
             if let CellDisplay::MergedAcross(last_index) = display
@@ -430,6 +428,10 @@ impl<'a> Header<'a> {
             _ => Ok(()),
         })
     }
+}
+
+pub(super) fn describe_strikethrough(value: &str) -> String {
+    format!("{value:?} has text in strikethrough; delete that text, or remove the format")
 }
 
 impl HeaderCell {

@@ -59,6 +59,8 @@ pub struct DepotState {
     pub lots: Vec<(String, LotCode)>,
     /// The open and recently closed waybills from and to the depot.
     pub waybills: Vec<WaybillView>,
+    /// By sender and waybill, the last date on which the depot confirmed or returned a part of it.
+    pub settlement_dates: HashMap<(NodeIndex, u64), Date>,
     /// The last date on which the depot may have booked an entry in a gap of the node's history.
     pub gap_end_date: Option<Date>,
 }

@@ -16,7 +16,10 @@ use super::{
 use crate::import::{
     messages::Messages,
     read::{
-        date::{DateOrder, TimeOfDay, find_date_order, parse_date, parse_expiry, parse_time_of_day, parse_timestamp},
+        date::{
+            DateOrder, TimeOfDay, find_date_order, parse_date, parse_expiry, parse_time_cell, parse_time_of_day,
+            parse_timestamp,
+        },
         number::split_quantity,
         row::Row,
         words::{has_waybill, normalize_key, parse_keyword, parse_kind},
@@ -251,7 +254,7 @@ impl<'a> RowParser<'a> {
         let zone_minutes = self.options.get_zone_minutes();
         let title = self.title_date.filter(|_| kind == EntryKind::Count && date_text.is_none());
         (date_text.and_then(|text| parse_time_of_day(text, zone_minutes)))
-            .or_else(|| parse_time_of_day(self.header.get_cell(row, Column::Time)?, zone_minutes))
+            .or_else(|| parse_time_cell(self.header.get_cell(row, Column::Time)?, zone_minutes))
             .or_else(|| parse_time_of_day(title?.1, zone_minutes))
     }
 

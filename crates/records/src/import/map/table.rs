@@ -4,7 +4,7 @@ use slotledger_ledger::EntryKind;
 
 use super::{
     columns::Column,
-    header::{Header, Layout},
+    header::{Header, Layout, describe_strikethrough},
     options::ImportOptions,
     titles::{check_titles, is_text},
     totals::remove_totals,
@@ -59,16 +59,21 @@ impl<'a> Table<'a> {
         check_titles(&title_rows[..header.row_indexes.start], &header, messages);
         let file_hash = hash_bytes(String::from_iter(title_rows.iter().map(Row::format_key)).as_bytes());
         let mut rows = title_rows.split_off(header.row_indexes.end);
-        for row in &title_rows {
-            messages.record_result(row.line, header.check_strikethrough(row));
-        }
         let name_row = title_rows.remove(header.row_indexes.start);
         title_rows.pop_if(|row| row.line > name_row.line);
+        let is_read = |index: usize| header.cells.get(index).is_some_and(|cell| cell.is_read());
+        let struck_names = name_row.iter_struck_values().filter(|(index, _)| is_read(*index));
+        struck_names.for_each(|(_, name)| messages.add_error(name_row.line, describe_strikethrough(name)));
         // Beside a column of statuses, such a rule shows what that column says.
         if name_row.may_be_struck && !header.contains(Column::Status) {
             let message = "a conditional format may strike out rows; delete those rows and that rule, or mark them \
                            cancelled in a column status";
             messages.add_error(name_row.line, message);
+        }
+        // Such a title may give the rows their date.
+        for row in &title_rows {
+            let struck_values = row.iter_struck_values().filter(|(_, value)| value.contains(char::is_numeric));
+            struck_values.for_each(|(_, value)| messages.add_error(row.line, describe_strikethrough(value)));
         }
         fill_merged_cells(&mut rows);
         let is_header = |row: &Row| row.values().eq(name_row.values()) || row.is_hashtag_row();

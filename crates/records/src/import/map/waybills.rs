@@ -6,9 +6,6 @@ use slotledger_ledger::{Date, EntryKind, EntryRequest, WaybillView};
 use super::{columns::Column, header::Header};
 use crate::import::read::{number::parse_integer, row::Row, words::normalize_key};
 
-const UNKNOWN_REFERENCE_ERROR: &str =
-    "no open waybill had this reference on the row's date; write its number, as in 3-1042";
-
 impl Header<'_> {
     /// Returns the error for a reference that no listed waybill has, or several. The row may be booked already.
     pub fn parse_waybill(
@@ -85,13 +82,38 @@ impl Header<'_> {
             false => is_return && other_depot.is_none(),
         };
         let matches = depot.waybills.iter().filter(is_candidate).filter(|view| is_named_waybill(view, text, numbered));
+        let mut matches = Vec::from_iter(matches);
         // A truck's number serves as the reference of each of its loads. One day allows for time zones.
-        let is_sent =
-            |view: &&WaybillView| numbered.is_some() || date.is_none_or(|date| view.sent_on <= date.add_days(1));
-        let matches = Vec::from_iter(matches.filter(is_sent));
+        if let Some(date) = date.filter(|_| matches.len() > 1 && numbered.is_none()) {
+            let is_settled = |view: &WaybillView| {
+                !view.is_open
+                    && depot
+                        .settlement_dates
+                        .get(&(view.sender, view.waybill))
+                        .is_some_and(|last| last.add_days(1) < date)
+            };
+            matches.retain(|view| view.sent_on <= date.add_days(1) && !is_settled(view));
+        }
+        // A sender may book a waybill after its arrival, so a later one is in doubt only beside one that is no longer listed.
+        if let (Some(date), [view], None) = (date, &matches[..], numbered)
+            && view.sent_on > date.add_days(1)
+        {
+            let is_listed =
+                |number| depot.waybills.iter().any(|other| (other.sender, other.waybill) == (view.sender, number));
+            let mut settlements = depot.settlement_dates.iter();
+            if settlements.any(|(&(sender, number), last)| {
+                sender == view.sender && date <= last.add_days(1) && !is_listed(number)
+            }) {
+                let WaybillView { sender, waybill, sent_on, .. } = view;
+                return Ok(Err(format!(
+                    "waybill {sender}-{waybill} has this reference, but was booked on {sent_on}, so the row may be of an \
+                     earlier load; remove the row if that is confirmed, or else write {sender}-{waybill}"
+                )));
+            }
+        }
         let (sender, number) = match (&matches[..], unlisted) {
             ([], Some(waybill)) => waybill,
-            ([], None) => return Ok(Err(UNKNOWN_REFERENCE_ERROR.to_owned())),
+            ([], None) => return Ok(Err("no open waybill to this depot has this reference".to_owned())),
             ([view], _) => (Some(view.sender), view.waybill),
             ([first, second, ..], _) => {
                 let cause = format!(

@@ -11,43 +11,55 @@ pub(crate) enum CellFormat {
     Month,
     /// Such as `0.00E+00`. A spreadsheet stores a typed `21E03` as 21000.
     Exponent,
-    /// Such as `00000` or `"SV-"0000`: the text before a number, its least number of digits, and the text after it.
-    Code(String, usize, String),
+    /// Such as `00000` or `"SV-"0000`.
+    Code(Vec<Token>),
     /// Such as `0.0 "kg"`.
     Unit(String),
     /// Such as `"LOT-"@`: the text before and after a text or a number.
     Text(String, String),
-    /// It scales or hides a number, has text between its digits, or depends on a condition.
+    /// It scales or hides a number, or depends on a condition.
     Unsupported,
 }
 
-/// The section of a format code for positive numbers.
-#[derive(Default)]
-struct Section {
-    prefix: String,
-    /// The characters with a meaning, such as `0`, `.`, `%` or `y`, in lower case. `General` is `#`.
-    symbols: String,
-    suffix: String,
-    /// Whether it has a condition, or text between its symbols.
-    is_irregular: bool,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Token {
+    Literal(char),
+    /// `0`, which shows a leading zero.
+    Digit,
+    /// `#`, `?` or `General`.
+    OptionalDigit,
+    /// Any other character with a meaning, such as `.`, `%` or `y`.
+    Symbol(char),
 }
 
 impl CellFormat {
     pub fn parse(format_code: &str) -> Option<Self> {
-        let Section { prefix, symbols, suffix, is_irregular } = parse_first_section(format_code);
-        let has_symbol = |characters: &str| symbols.contains(|symbol| characters.contains(symbol));
-        let zero_count = symbols.matches('0').count();
-        let is_scaled = has_symbol("%") || symbols.rsplit(['0', '#', '?']).next().is_some_and(|end| end.contains(','));
+        let (tokens, has_condition) = split_first_section(format_code);
+        let has_symbol = |symbols: &str| symbols.chars().any(|symbol| tokens.contains(&Token::Symbol(symbol)));
         if has_symbol("ydh") {
-            (has_symbol("m") && !has_symbol("dh")).then_some(Self::Month)
-        } else if has_symbol("@") {
-            (!prefix.is_empty() || !suffix.is_empty()).then_some(Self::Text(prefix, suffix))
-        } else if !has_symbol("0#?") || is_scaled || is_irregular {
-            (!format_code.is_empty()).then_some(Self::Unsupported)
-        } else if symbols.chars().all(|symbol| "0#?".contains(symbol)) && (zero_count > 1 || !prefix.trim().is_empty())
-        {
-            Some(Self::Code(prefix, zero_count, suffix))
-        } else if prefix.contains(char::is_alphanumeric) {
+            return (has_symbol("m") && !has_symbol("dh")).then_some(Self::Month);
+        }
+        if let Some(index) = tokens.iter().position(|&token| token == Token::Symbol('@')) {
+            return Some(Self::Text(join_literals(&tokens[..index]), join_literals(&tokens[index..])))
+                .filter(|_| tokens.len() > 1);
+        }
+        let is_digit = |token: &Token| matches!(token, Token::Digit | Token::OptionalDigit);
+        let (Some(first_index), Some(last_index)) =
+            (tokens.iter().position(is_digit), tokens.iter().rposition(is_digit))
+        else {
+            return (!format_code.is_empty()).then_some(Self::Unsupported);
+        };
+        let is_scaled = has_symbol("%") || tokens[last_index..].contains(&Token::Symbol(','));
+        if is_scaled || has_condition {
+            return Some(Self::Unsupported);
+        }
+        let (inner_text, suffix) = (join_literals(&tokens[..last_index]), join_literals(&tokens[last_index..]));
+        let integer_tokens = tokens[first_index..].iter().take_while(|&&token| token != Token::Symbol('.'));
+        let has_leading_zeros = integer_tokens.filter(|&&token| token == Token::Digit).count() > 1;
+        let has_symbols = tokens.iter().any(|token| matches!(token, Token::Symbol(_)));
+        if !has_symbols && (has_leading_zeros || !inner_text.trim().is_empty()) {
+            Some(Self::Code(tokens))
+        } else if inner_text.contains(char::is_alphanumeric) {
             Some(Self::Unsupported)
         } else if suffix.contains(char::is_alphanumeric) {
             Some(Self::Unit(suffix))
@@ -68,12 +80,10 @@ impl CellFormat {
             (Self::Month, DataRef::DateTime(_)) => text.strip_suffix("-01 00:00:00").unwrap_or(&text).to_owned(),
             (Self::Text(prefix, suffix), _) => format!("{prefix}{text}{suffix}"),
             (Self::Unit(unit), DataRef::Float(_)) => text + unit,
-            (Self::Code(prefix, width, suffix), DataRef::Float(_))
-                if text.bytes().all(|byte| byte.is_ascii_digit()) =>
-            {
-                format!("{prefix}{text:0>width$}{suffix}")
+            (Self::Code(tokens), DataRef::Float(_)) if text.bytes().all(|byte| byte.is_ascii_digit()) => {
+                fill_template(tokens, text)
             }
-            (Self::Code(..) | Self::Unsupported, DataRef::Float(_)) => return None,
+            (Self::Code(_) | Self::Unsupported, DataRef::Float(_)) => return None,
             _ => text,
         })
     }
@@ -91,29 +101,59 @@ pub(crate) fn format_value(value: &DataRef) -> String {
     }
 }
 
-fn parse_first_section(format_code: &str) -> Section {
+/// Returns the tokens of the section for positive numbers, and whether that section has a condition.
+fn split_first_section(format_code: &str) -> (Vec<Token>, bool) {
     const GENERAL: &str = "general";
-    let (mut characters, mut section) = (format_code.chars(), Section::default());
+    let (mut characters, mut tokens, mut has_condition) = (format_code.chars(), Vec::new(), false);
     loop {
         let rest = characters.as_str();
-        let is_general = rest.get(..GENERAL.len()).is_some_and(|word| word.eq_ignore_ascii_case(GENERAL));
-        let text = if section.symbols.is_empty() { &mut section.prefix } else { &mut section.suffix };
-        match if is_general { characters.nth(GENERAL.len() - 1).and(Some('#')) } else { characters.next() } {
-            None | Some(';') => return section,
-            Some('"') => text.extend(characters.by_ref().take_while(|&character| character != '"')),
-            Some('\\') => text.extend(characters.next()),
+        if rest.get(..GENERAL.len()).is_some_and(|word| word.eq_ignore_ascii_case(GENERAL)) {
+            characters = rest[GENERAL.len()..].chars();
+            tokens.push(Token::OptionalDigit);
+            continue;
+        }
+        match characters.next() {
+            None | Some(';') => return (tokens, has_condition),
+            Some('"') => tokens.extend(characters.by_ref().take_while(|&it| it != '"').map(Token::Literal)),
+            Some('\\') => tokens.extend(characters.next().map(Token::Literal)),
             Some('[') => {
-                section.is_irregular |= characters.as_str().starts_with(['<', '>', '=']);
+                has_condition |= characters.as_str().starts_with(['<', '>', '=']);
                 // `[$drums]` and `[$kg-409]` show their text.
                 let content = String::from_iter(characters.by_ref().take_while(|&character| character != ']'));
-                text.extend(content.strip_prefix('$').and_then(|rest| rest.split('-').next()));
+                let text = content.strip_prefix('$').and_then(|rest| rest.split('-').next());
+                tokens.extend(text.unwrap_or_default().chars().map(Token::Literal));
             }
             Some('_' | '*') => _ = characters.next(),
-            Some(character @ ('-' | ' ' | '1'..='9')) => text.push(character),
-            Some(symbol) => {
-                section.is_irregular |= !std::mem::take(&mut section.suffix).trim().is_empty();
-                section.symbols.push(symbol.to_ascii_lowercase());
+            Some('0') => tokens.push(Token::Digit),
+            Some('#' | '?') => tokens.push(Token::OptionalDigit),
+            Some(character) if "- ".contains(character) || character.is_ascii_digit() => {
+                tokens.push(Token::Literal(character));
             }
+            Some(character) => tokens.push(Token::Symbol(character.to_ascii_lowercase())),
         }
     }
+}
+
+fn join_literals(tokens: &[Token]) -> String {
+    tokens
+        .iter()
+        .filter_map(|token| if let Token::Literal(character) = token { Some(character) } else { None })
+        .collect()
+}
+
+/// Fills the digits of `tokens` from the right. The first of them takes any further `digits`.
+fn fill_template(tokens: &[Token], mut digits: String) -> String {
+    let first_index = tokens.iter().position(|token| !matches!(token, Token::Literal(_)));
+    let mut characters = Vec::new();
+    for (index, token) in tokens.iter().enumerate().rev() {
+        characters.extend(match *token {
+            Token::Literal(character) => Some(character),
+            Token::Digit => digits.pop().or(Some('0')),
+            _ => digits.pop(),
+        });
+        if Some(index) == first_index {
+            characters.extend(digits.chars().rev());
+        }
+    }
+    characters.into_iter().rev().collect()
 }

@@ -74,6 +74,24 @@ pub(crate) fn parse_time_of_day(text: &str, zone_minutes: i32) -> Option<TimeOfD
         .then(|| minutes.rem_euclid(MINUTES_PER_DAY) as TimeOfDay)
 }
 
+/// As [`parse_time_of_day`] for a cell that holds only a time, which may also be like `7am`, `07h00`, `07.00` or `0700 hrs`.
+pub(crate) fn parse_time_cell(text: &str, zone_minutes: i32) -> Option<TimeOfDay> {
+    parse_time_of_day(text, zone_minutes).or_else(|| {
+        let key = normalize_key(text);
+        let (figures, suffix) = key.split_at(key.rfind(|character: char| character.is_ascii_digit())? + 1);
+        let digits = figures.replacen('h', "", 1);
+        let (hours, minutes) =
+            if digits.len() > 2 { digits.split_at_checked(digits.len() - 2)? } else { (digits.as_str(), "00") };
+        let suffix = match suffix {
+            "am" | "pm" => format!(" {suffix}"),
+            "" if digits.len() > 2 => String::new(),
+            "h" | "hr" | "hrs" | "hours" => " ".to_owned(),
+            _ => return None,
+        };
+        parse_time_of_day(&format!("{hours}:{minutes}{suffix}"), zone_minutes)
+    })
+}
+
 /// Returns the time of day in `text`, and its offset from UTC if it has one.
 fn split_time(text: &str) -> Option<(&str, Option<&str>)> {
     let (date_text, text) = text.split_at(text.split_once(':')?.0.rfind([' ', 'T']).map_or(0, |index| index + 1));

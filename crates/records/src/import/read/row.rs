@@ -27,7 +27,7 @@ pub(crate) enum CellDisplay {
     /// The cell is a month or has an exponent, which a spreadsheet also makes of a typed code.
     Converted,
     Uncalculated,
-    /// The cell is in strikethrough.
+    /// The cell, or a part of its text, is in strikethrough.
     Struck,
     /// The cell is merged with the one above it on this line.
     Merged(u64),
@@ -55,6 +55,12 @@ impl Row {
         let get_text = |index| if index == cell_index { source } else { &*self }.record.get(index).unwrap_or_default();
         self.record = (0..self.record.len().max(cell_index + 1)).map(get_text).collect();
         self.number_indexes.extend(source.number_indexes.iter().filter(|&&index| index == cell_index));
+    }
+
+    /// Iterates over the non-blank cells in strikethrough, each with its index.
+    pub fn iter_struck_values(&self) -> impl Iterator<Item = (usize, &str)> {
+        let displays = self.displays.iter().filter(|(_, display)| *display == CellDisplay::Struck);
+        displays.filter_map(|&(cell_index, _)| Some((cell_index, self.get_value(cell_index)?)))
     }
 
     pub fn join_values(&self) -> String {

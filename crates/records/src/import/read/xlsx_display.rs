@@ -24,8 +24,8 @@ pub(crate) struct SheetDisplay {
     pub hidden_lines: HashSet<u64>,
     /// The 1-based numbers of the hidden columns.
     pub hidden_columns: Vec<RangeInclusive<usize>>,
-    /// Whether a part of a text is in strikethrough.
-    pub has_struck_text: bool,
+    /// The line and the index of each cell whose text has a part in strikethrough.
+    pub struck_cells: HashSet<(u64, usize)>,
     /// Whether a conditional format strikes out cells. Its condition is not evaluated.
     pub has_strikethrough_rule: bool,
 }
@@ -63,15 +63,42 @@ impl SheetDisplay {
         let mut list_struck = |path: Option<String>, name| {
             path.map_or(Ok(HashSet::new()), |path| list_struck_elements(package, &path, name))
         };
-        display.has_struck_text = !list_struck(strings_path, "si")?.is_empty();
-        let (struck_formats, mut line) = (list_struck(styles_path, "dxf")?, 0u64);
-        visit_elements(package, &sheet_path, |element| {
+        let (struck_strings, struck_formats) = (list_struck(strings_path, "si")?, list_struck(styles_path, "dxf")?);
+        // `cell` has the position of the open cell, and whether its value is the index of a shared string.
+        let (mut line, mut next_index, mut cell) = (0u64, 0, None);
+        visit_events(package, &sheet_path, |event| {
+            let element = match event {
+                Event::Start(element) | Event::Empty(element) => element,
+                Event::Text(text) => {
+                    if let Some((position, true)) = cell
+                        && text.trim().parse().is_ok_and(|index| struck_strings.contains(&index))
+                    {
+                        display.struck_cells.insert(position);
+                    }
+                    return Ok(());
+                }
+                Event::End(element) if element.local_name().into_inner() == "sheetData" => {
+                    cell = None;
+                    return Ok(());
+                }
+                _ => return Ok(()),
+            };
             match element.local_name().into_inner() {
                 "row" => {
-                    line = get_attribute(element, "r")?.parse().unwrap_or(line.saturating_add(1));
+                    (line, next_index) = (get_attribute(element, "r")?.parse().unwrap_or(line.saturating_add(1)), 0);
                     display.hidden_lines.extend(is_set(element, "hidden")?.then_some(line));
                 }
-                "strike" => display.has_struck_text |= is_struck(element)?,
+                "c" => {
+                    let cell_index = parse_cell_index(&get_attribute(element, "r")?).unwrap_or(next_index);
+                    cell =
+                        Some(((line, cell_index), !struck_strings.is_empty() && get_attribute(element, "t")? == "s"));
+                    next_index = cell_index.saturating_add(1);
+                }
+                "strike" if is_struck(element)? => match cell {
+                    Some((position, _)) => _ = display.struck_cells.insert(position),
+                    // An extension after the cells has its conditional formats inline.
+                    None => display.has_strikethrough_rule = true,
+                },
                 "cfRule" => {
                     let index = get_attribute(element, "dxfId")?.parse();
                     display.has_strikethrough_rule |= index.is_ok_and(|index| struck_formats.contains(&index));
@@ -105,16 +132,33 @@ fn is_struck(element: &BytesStart) -> ReadResult<bool> {
     Ok(!matches!(get_attribute(element, "val")?.as_str(), "0" | "false"))
 }
 
+/// Returns the 0-based index of the column in a `reference` such as `AB12`.
+fn parse_cell_index(reference: &str) -> Option<usize> {
+    let mut letters = reference.bytes().take_while(u8::is_ascii_alphabetic);
+    let append_letter = |number: usize, letter: u8| {
+        number.checked_mul(26)?.checked_add(usize::from(letter.to_ascii_uppercase() - b'A') + 1)
+    };
+    letters.try_fold(0, append_letter)?.checked_sub(1)
+}
+
 fn resolve_path(directory: &str, target: &str) -> String {
     target.strip_prefix('/').map_or_else(|| format!("{directory}{target}"), str::to_owned)
 }
 
-/// Calls `visit` for each element of the part at `path`. The names of parts are not case-sensitive.
+/// Calls `visit` for each element of the part at `path`.
 fn visit_elements(
     package: &mut Package,
     path: &str,
     mut visit: impl FnMut(&BytesStart) -> ReadResult<()>,
 ) -> ReadResult<()> {
+    visit_events(package, path, |event| match event {
+        Event::Start(element) | Event::Empty(element) => visit(element),
+        _ => Ok(()),
+    })
+}
+
+/// Calls `visit` for each event of the part at `path`. The names of parts are not case-sensitive.
+fn visit_events(package: &mut Package, path: &str, mut visit: impl FnMut(&Event) -> ReadResult<()>) -> ReadResult<()> {
     let has_path = |&index: &usize| {
         package.name_for_index(index).is_some_and(|name| name.is_ok_and(|name| name.eq_ignore_ascii_case(path)))
     };
@@ -124,8 +168,7 @@ fn visit_elements(
         buffer.clear();
         match reader.read_event_into(&mut buffer)? {
             Event::Eof => return Ok(()),
-            Event::Start(element) | Event::Empty(element) => visit(&element)?,
-            _ => {}
+            event => visit(&event)?,
         }
     }
 }

@@ -1,7 +1,6 @@
 //! The rows of a workbook's first sheet.
 
-use std::collections::{HashMap, HashSet};
-use std::io::Cursor;
+use std::{collections::HashMap, io::Cursor};
 
 use calamine::{DataRef, Dimensions, Reader, SheetVisible, Xlsx};
 use zip::ZipArchive;
@@ -34,13 +33,7 @@ pub(crate) fn read_rows(bytes: &[u8], messages: &mut Messages) -> Result<Vec<Row
     for sheet in sheets.iter().filter(|sheet| sheet.name != *name) {
         messages.add_notice(1, format!("ignored sheet {:?}: only the first sheet, {name:?}, is read", sheet.name));
     }
-    let sheet_display = SheetDisplay::read(&mut archive, name).map_err(wrap_error)?;
-    if sheet_display.has_struck_text {
-        messages.add_error(
-            1,
-            "a part of a cell's text is in strikethrough; delete it, or save as CSV if it changes no row",
-        );
-    }
+    let mut sheet_display = SheetDisplay::read(&mut archive, name).map_err(wrap_error)?;
     let merged_ranges = workbook.merge_cells_by_sheet_name(name).map_err(wrap_error)?;
     let mut reader = workbook.worksheet_cells_reader(name).map_err(wrap_error)?;
     let formats: Vec<_> = reader
@@ -48,13 +41,13 @@ pub(crate) fn read_rows(bytes: &[u8], messages: &mut Messages) -> Result<Vec<Row
         .iter()
         .map(|style| style.number_format.as_ref().and_then(|format| CellFormat::parse(&format.format_code)))
         .collect();
-    let (mut formats_by_position, mut struck_positions) = (HashMap::new(), HashSet::new());
+    let mut formats_by_position = HashMap::new();
     let struck_flags =
         Vec::from_iter(reader.styles().iter().map(|style| style.font.as_ref().is_some_and(|font| font.strikethrough)));
     let has_formats = formats.iter().any(Option::is_some) || struck_flags.contains(&true);
     while has_formats && let Some((row, column, style_id)) = reader.next_style_id().map_err(wrap_error)? {
         formats_by_position.extend(formats[style_id].as_ref().map(|format| ((row, column), format)));
-        struck_positions.extend(struck_flags[style_id].then_some((row, column)));
+        sheet_display.struck_cells.extend(struck_flags[style_id].then_some((u64::from(row) + 1, column as usize)));
     }
     drop(reader);
     let mut reader = workbook.worksheet_cells_reader(name).map_err(wrap_error)?;
@@ -94,7 +87,8 @@ pub(crate) fn read_rows(bytes: &[u8], messages: &mut Messages) -> Result<Vec<Row
         }
         let is_hidden = sheet_display.hidden_columns.iter().any(|numbers| numbers.contains(&(cell_index + 1)));
         let displays = display.into_iter().chain(is_hidden.then_some(CellDisplay::HiddenColumn));
-        let displays = displays.chain(struck_positions.contains(&cell.pos).then_some(CellDisplay::Struck));
+        let displays =
+            displays.chain(sheet_display.struck_cells.contains(&(line, cell_index)).then_some(CellDisplay::Struck));
         row.displays.extend(displays.map(|display| (cell_index, display)));
     }
     for range in merged_ranges {
