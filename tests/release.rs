@@ -265,6 +265,12 @@ fn refusal_names_its_cause_and_stages_nothing() {
     };
     run_with_changed_file("release.json", r#"time": "2"#, r#"time": "3"#, "is not a signature on this release file");
     run_with_changed_file(&format!("slotledger-{ARCH}"), "esac", "esac ", "is damaged or replaced");
+    let added_path = valley.get_path("usb/slotledger_99.0.0_arm64.deb");
+    fs::write(&added_path, "").unwrap();
+    expect_refusal(valley.run_release(0, &["verify", "usb"]), "arm64.deb is not signed");
+    expect_refusal(valley.sign_release("usb", &fingerprint, &officer_keys[2]), "arm64.deb is not signed");
+    fs::rename(added_path, valley.get_path("usb/.DS_Store")).unwrap();
+    expect_success(valley.run_release(0, &["verify", "usb"]));
     let other_time = format_minute(read_clock() + HOUR / 12);
     expect_refusal(
         valley.run_release(0, &["install", "usb", "--current-time", &other_time]),
@@ -336,6 +342,13 @@ fn signatures_count_only_while_their_keys_are_officers_also_at_a_node_that_is_cu
         expect_success(valley.sign_release("usb", &fingerprint, key.as_ref()));
     }
     expect_success(valley.install_release(0, "usb"));
+
+    // An empty disk has the officers of the genesis.
+    valley.cluster.kill_node(0).unwrap();
+    valley.cluster.replace_node_disk(1, None).unwrap();
+    valley.cluster.start_node(1).unwrap();
+    valley.cluster.wait_until_listening(1).unwrap();
+    expect_failure(valley.install_release(1, "usb"), "knows only the officers of the genesis");
 }
 
 #[test]

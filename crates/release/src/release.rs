@@ -93,8 +93,17 @@ impl Release {
         Fingerprint::compute(&self.get_message())
     }
 
-    /// Fails unless `directory` has every listed file with its hash.
+    /// Fails unless `directory` has every listed file with its hash, and beside them only signatures and hidden files.
     pub fn check_files(&self, directory: &Path) -> anyhow::Result<()> {
+        for path in list_files(directory)? {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            let is_exempt = name == RELEASE_FILE || is_signature_path(&path) || name.starts_with('.');
+            ensure!(
+                self.manifest.sha256.contains_key(&*name) || is_exempt,
+                "{} is not signed: the release file does not list it",
+                path.display()
+            );
+        }
         self.manifest.sha256.keys().try_for_each(|name| self.check_file(name, &directory.join(name)))
     }
 

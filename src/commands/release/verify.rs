@@ -27,6 +27,7 @@ struct NodeIdentity {
     #[serde(with = "hex")]
     chain_id: Digest,
     software_version: String,
+    height: u64,
 }
 
 #[derive(Deserialize)]
@@ -53,6 +54,11 @@ impl Arguments {
             "the release is for the chain {}, but the node has the chain {}",
             hex::encode(release.manifest().chain_id),
             hex::encode(identity.chain_id)
+        );
+        ensure!(
+            identity.height > 0,
+            "the node has no block, so it knows only the officers of the genesis, who may have been replaced; let it catch \
+             up, or run `slotledger restore`"
         );
         let Administration { officers } = client.read_admin_view().context("cannot ask the node for its officers")?;
         let signer_count = verify_signatures(&release, &self.directory, &officers)?;
