@@ -163,3 +163,20 @@ Such a row now names the counts.
 | Duplication, and the answers `stop` | 125 | None |
 
 HXL names, rows of units, merged cells, exponents and timestamps stay: deleting them would refuse files that have only one reading.
+
+## What a tester found in the source rule
+
+Each history ran on real nodes with true answers, and ended with a wrong stock and exit code 0.
+
+| History | Cause | Change |
+|---|---|---|
+| A second sheet gets `--source`, and the first then gains an equal row (rules `date` and `columns`) | The rule selected both sheets | A stored rule that fits two sources asks. Choosing the oldest was rejected: a log that starts again under `--source` would be booked twice. |
+| `--source mon` for `mon.csv` under the rule `date`; `--source inbox/mon.csv`; the offered name of `mon.csv.csv` | Each was an unused name | No `@DATE` in names, a path gives its file's name, and a name with an extension is offered as its hash |
+| Release 0.3.0 booked `receipts (2).csv`, and the rule is `name` | That release hashed `receipts` | The file's hash has the whole name |
+| An excerpt omits rows, and a later file cancels or corrects one | `skip` held for every later file | It holds neither for a row that is present by its id, nor once an omitted row is back |
+
+If the corrected row is the only omitted one, it equals a new row of a log that has started again, so that case stays open. Asking about every omitted row in every
+version was rejected, because `reverse` would then undo a whole history for one correction.
+
+Times such as `7am`, formats with text between digits, strikethrough in unread cells and the choice among waybills by date have one reading, and are read again, for 135 lines.
+A blank bin beside named ones stays refused, because it may be a total that was added wrongly. A new pack size still asks once.

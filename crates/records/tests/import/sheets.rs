@@ -202,6 +202,16 @@ fn a_complete_log_corrects_a_row_that_an_excerpt_omitted() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: an omitted row that returns with another date is booked again")]
+fn the_only_row_that_an_excerpt_omitted_is_corrected_when_it_returns() {
+    let last_row = "2027-02-10,receive,diesel,4\n";
+    let mut node = create_node(&format!("{RECEIPT}{last_row}"), "--source-by columns");
+    node.import_file(&format!("date,kind,item,qty\n{last_row}"), "--changed-rows skip").unwrap();
+    node.import_file(&format!("{RECEIPT}{last_row}").replace("02-08", "02-07"), "--changed-rows reverse").unwrap();
+    assert_eq!(node.get_change("rice"), 50, "known bug: an omitted row that returns with another date is booked again");
+}
+
+#[test]
 fn a_rule_holds_only_for_its_columns_and_for_a_file_with_its_key_until_it_is_withdrawn() {
     let (mut node, next_file) = (create_node(RECEIPT, "--source-by date"), RECEIPT.replace("02-08", "02-09"));
     node.assert_asked(&next_file.replace("qty", "quantity"), "", "source", "");
