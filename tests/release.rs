@@ -193,6 +193,7 @@ fn procedure_of_the_manual_switches_every_node_at_the_stated_time_and_keeps_pend
     for index in 0..NODE_COUNT {
         let output = valley.run_block(index, "release install", &[("NOW", &format_minute(read_clock()))]);
         assert!(output.contains("it takes over in 71 h"), "{output}");
+        assert!(output.contains("2 officers have signed the release, by the node's list at height "), "{output}");
         let expected_calls =
             ["enable", "restart", "is-active"].map(|verb| format!("systemctl {verb} slotledger-takeover.service"));
         assert_eq!(valley.take_calls(index), expected_calls.join(", "));

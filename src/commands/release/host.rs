@@ -51,7 +51,7 @@ impl HostArguments {
 }
 
 pub fn install_release(arguments: &InstallArguments) -> anyhow::Result<Report> {
-    let SignedRelease { release, running_version, .. } = arguments.source.read_signed_release()?;
+    let SignedRelease { release, signer_summary, running_version } = arguments.source.read_signed_release()?;
     let manifest = release.manifest();
     let version = &manifest.version;
     ensure!(*version > running_version, "release {version} is not later than {running_version}, which the node runs");
@@ -70,7 +70,8 @@ pub fn install_release(arguments: &InstallArguments) -> anyhow::Result<Report> {
         || run_systemctl(&["enable", TAKEOVER_SERVICE_NAME]),
     )?;
     run_systemctl(&["restart", TAKEOVER_SERVICE_NAME])?;
-    Ok(report_staged_release(release))
+    let report = report_staged_release(release);
+    Ok(Report { explanation: format!("{signer_summary}\n{}", report.explanation), ..report })
 }
 
 pub fn get_status(arguments: &HostArguments) -> anyhow::Result<Report> {

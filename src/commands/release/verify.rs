@@ -28,6 +28,7 @@ struct NodeIdentity {
     chain_id: Digest,
     software_version: String,
     height: u64,
+    state: String,
 }
 
 #[derive(Deserialize)]
@@ -38,7 +39,8 @@ struct Administration {
 /// A release file that enough of the node's officers have signed.
 pub struct SignedRelease {
     pub release: Release,
-    pub signer_count: usize,
+    /// How many officers have signed, and how recent the node's list of them is.
+    pub signer_summary: String,
     /// The version that the node runs.
     pub running_version: Version,
 }
@@ -63,13 +65,16 @@ impl Arguments {
         let Administration { officers } = client.read_admin_view().context("cannot ask the node for its officers")?;
         let signer_count = verify_signatures(&release, &self.directory, &officers)?;
         let running_version = identity.software_version.parse().context("the node's software_version is invalid")?;
-        Ok(SignedRelease { release, signer_count, running_version })
+        let NodeIdentity { height, state, .. } = identity;
+        let signer_summary =
+            format!("{signer_count} officers have signed the release, by the node's list at height {height} ({state})");
+        Ok(SignedRelease { release, signer_summary, running_version })
     }
 }
 
 pub fn run(arguments: &Arguments) -> anyhow::Result<Report> {
-    let SignedRelease { release, signer_count, .. } = arguments.read_signed_release()?;
+    let SignedRelease { release, signer_summary, .. } = arguments.read_signed_release()?;
     release.check_files(&arguments.directory)?;
-    let explanation = format!("{signer_count} officers have signed the release, and every file has its hash");
+    let explanation = format!("{signer_summary}, and every file has its hash");
     Ok(Report { release: Some(release), state: "verified", explanation })
 }
