@@ -23,3 +23,17 @@ A node that misses a commit under a slow leader sees the deadline pass within se
 lags. It then ignored the very transfer that it had asked for. It now listens to such a transfer without transmitting.
 
 [snapshots.md](snapshots.md) covers long absences.
+
+## Across rotations
+
+The audit found laggards that needed minutes after a suspension and a resumption. In the simulator, 16 of 150 nodes were cut off for 55 s at 120 entries/s, with one rotation
+in that time and one after it. They were ready 84 to 148 s after their return (seeds 1 to 3), against 58 s without rotations (seed 1).
+
+- **Each rotation leaves a laggard without the link key** for up to 24 s, until an owner grants it. It misses the proposals and segments of that time. One that misses more
+  than the others falls out of their stream, and needs 40 to 50 s more.
+- Three of four rounds after a rotation serve no far laggard (rule S11).
+
+**Not kept.** Three times the service for 48 blocks after a rotation, while blocks are small: the median node needed 82, 84 and 104 s instead of 93, 84 and 133 s. Its cost to entries was not measured.
+
+**A bug on the way.** A laggard that could read no plan for 6 s forgot that it lagged, and accepted entries. It now stays `catching_up` while both its last plan and a beacon's rotation
+are above its height. Requiring more than f signed beacons instead left gaps of 1 to 3 s, since beacons are rare.

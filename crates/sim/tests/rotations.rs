@@ -4,6 +4,8 @@
 mod common;
 
 use common::{create_fault, create_scenario, create_settings};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use slotledger_core_api::State;
 use slotledger_ledger::Ledger;
 use slotledger_scenario::*;
@@ -188,4 +190,55 @@ fn proofs_seldom_use_the_lent_time_of_a_running_ledger() {
     // In every second slot of two bursts of 25 s, they would be 250.
     let announcement_count = frames.iter().filter(is_announcement).count();
     assert!((1..=40).contains(&announcement_count), "{announcement_count} frames");
+}
+
+/// Cuts off 8 of 73 nodes for 55 s under heavy load. Of `rotation_count` rotations, one falls into that time and one
+/// follows it. Returns each node's state in each second from its return until it is ready.
+fn record_return_states(rotation_count: usize) -> Vec<Vec<State>> {
+    let (nodes, return_s) = (Vec::from_iter(36..44), 135);
+    let faults = vec![create_fault(FaultKind::Partition, &nodes, 80, return_s)];
+    let mut scenario = Scenario { node_count: 73, duration_us: 420 * SECOND_US, ..create_scenario(faults) };
+    let loads = [(50, 200, 120.0), (200, 420, 3.0)].map(|(from_s, until_s, rate_per_s)| LoadPhase {
+        from_s,
+        until_s,
+        rate_per_s,
+    });
+    scenario.coordinators = vec![0, 1, 2];
+    scenario.workload = generate_workload(&scenario, &loads, Skew::Zipf, &mut ChaCha8Rng::seed_from_u64(1));
+    let mut simulation = Simulation::new(&scenario, &Settings { has_officer: true, ..create_settings(1) }).unwrap();
+    let changes = [120, 155].map(|time_s| (time_s * SECOND_US, Change::RotateLinkKey));
+    let mut officers = Officers::new(0, &changes[..rotation_count]);
+    let mut histories = vec![Vec::new(); nodes.len()];
+    let is_ready = |states: &Vec<State>| states.last() == Some(&State::Ready);
+    for time_s in 1..420 {
+        simulation.run_until(time_s * SECOND_US);
+        officers.advance(&mut simulation).unwrap();
+        for (&node, states) in
+            nodes.iter().zip(&mut histories).filter(|(_, states)| time_s >= return_s && !is_ready(states))
+        {
+            states.push(simulation.get_status(node).unwrap().0.state);
+        }
+        if histories.iter().all(is_ready) {
+            return histories;
+        }
+    }
+    panic!("not every node is ready after 420 s: {histories:?}");
+}
+
+/// In any other state it would accept entries, which then wait for minutes.
+#[test]
+fn laggard_refuses_entries_while_a_rotation_hides_the_plans() {
+    for states in record_return_states(2) {
+        let start = states.iter().position(|&state| state == State::CatchingUp).unwrap();
+        let is_refusing = |state: &State| matches!(state, State::CatchingUp | State::Synchronizing);
+        assert!(states[start..states.len() - 1].iter().all(is_refusing), "{states:?}");
+    }
+}
+
+/// See `journal/catch-up.md`.
+#[test]
+#[should_panic(expected = "known bug: rotations slow the catch-up")]
+fn two_rotations_delay_a_catch_up_by_less_than_20_s() {
+    let [plain_s, rotated_s] = [0, 2].map(|count| record_return_states(count).iter().map(Vec::len).max().unwrap());
+    assert!(rotated_s < plain_s + 20, "known bug: rotations slow the catch-up: {rotated_s} s against {plain_s} s");
 }

@@ -37,6 +37,11 @@ impl NetworkHeight {
         self.confirmed_height.max(if now - plan_time < PLAN_HEIGHT_TIMEOUT_US { plan_height } else { 0 })
     }
 
+    /// Returns the height in the latest plan, however old that is.
+    pub fn last_plan_height(&self) -> u64 {
+        self.plan_height.0
+    }
+
     pub fn record_current(&mut self, now: LocalTime) {
         self.current_time = now;
     }

@@ -107,13 +107,16 @@ impl Node {
         let is_long_behind = quorum_age_slots > (3 * self.timing.get_max_lease_slots()).into();
         let has_leader = self.link.to_grid(now).and_then(|time| self.grid.leadership.get_tenure_at(time)).is_some();
         let is_listed = self.signer.is_member_of(self.chain.ledger().committee());
+        // After a rotation that it lacks, a laggard can read no plan for a while.
+        let is_lagging = self.is_lagging()
+            || self.get_claimed_rotation().min(self.network_height.last_plan_height()) > self.chain.height();
         if self.link.is_key_missing() && !is_listed && !self.is_joining() && !self.committee_trust.is_installed {
             State::NotAMember
         } else if self.is_disk_blocked(now) {
             State::Stalled
         } else if !self.link.is_synchronized() {
             State::Synchronizing
-        } else if self.is_lagging() && (is_long_behind || !self.mempool.is_recovered())
+        } else if is_lagging && (is_long_behind || !self.mempool.is_recovered())
             || self.committee_trust.is_awaited()
             || self.committee_trust.is_installed
         {
