@@ -96,9 +96,11 @@ def run_simulation(programs: dict[str, Path], case: Case, seed: int) -> Run:
         record_directory = directory / "record"
         template_path.write_text(create_template(case))
         sim_flags = [] if case.has_real_signatures else ["--stand-in-signatures"]
+        # An earlier release cannot read the newer fields of a generated scenario.
+        program = programs[case.version]
         commands: list[list[str | Path]] = [
-            [programs["current"], "scenario", "generate", template_path, "--output", directory, f"--seed={seed}"],
-            [programs[case.version], "sim", scenario_path, "--output", record_directory, f"--seed={seed}", *sim_flags],
+            [program, "scenario", "generate", template_path, "--output", directory, f"--seed={seed}"],
+            [program, "sim", scenario_path, "--output", record_directory, f"--seed={seed}", *sim_flags],
         ]
         for command in commands:
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
