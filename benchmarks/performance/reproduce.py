@@ -34,13 +34,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel simulations (default: all cores)")
     parser.add_argument("--program", type=Path, help="the executable to measure (default: build the working tree)")
-    parser.add_argument("--baseline-program", type=Path, help="the one to compare with (default: build 760bd8c)")
+    parser.add_argument("--baseline-program", type=Path, help="the one to compare with (default: build b89946e)")
     arguments = parser.parse_args()
     cache_directory = WORK_DIRECTORY / "cache"
     cache_directory.mkdir(parents=True, exist_ok=True)
     programs = {
         "current": arguments.program or build_program(REPOSITORY, arguments.jobs),
-        "baseline": arguments.baseline_program or build_program(extract_revision("760bd8c"), arguments.jobs),
+        "baseline": arguments.baseline_program or build_program(extract_revision("b89946e"), arguments.jobs),
     }
     with ThreadPoolExecutor(arguments.jobs) as executor:
         futures = {
