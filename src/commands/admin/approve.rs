@@ -48,7 +48,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         |id: &str| client.retry_until(arguments.timeout.compute_deadline(), |client| client.list_proposals(id));
     let (list, chain_id) = (fetch_list(&arguments.id)?, fetch_chain_id(&client)?);
     let Some(proposal) = VerifiedProposal::select(list.proposals, &chain_id, &arguments.id)? else {
-        let [decided] = &list.decided[..] else { bail!(AdminError::NotPending) };
+        let [decided] = &list.decided[..] else {
+            bail!(
+                "no such proposal is pending: {} is no id from `admin pending`, or its proposal has ended",
+                arguments.id
+            )
+        };
         return print_decision(decided, arguments.json);
     };
     let officer = client.get_admin_view()?.content.officers.find_index(&secret_key.public_key())?;
