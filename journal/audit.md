@@ -196,4 +196,4 @@ An earlier trial on the overloaded machine stalled for 80 s after the kill of al
 | 19 entries took 300 s | Such nodes left `catching_up` for `no_quorum` while the others committed, and so accepted entries. |
 
 Three failures were the auditor's own. The model lacked the wait after a reversed registration. The checker rejected the documented `stale` replies of suspended and of lagging nodes.
-And it expected the guaranteed rate at a depot whose airtime the officers' files had used up; that depot now gets no other load.
+And it did not count the officers' fragments toward their depot's guaranteed rate. The run of `80b95849` therefore gave that depot no load; later runs do again, and count them.

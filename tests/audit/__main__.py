@@ -60,7 +60,7 @@ def create_parser() -> argparse.ArgumentParser:
     record.add_argument("--manifest", type=resolve_path, required=True, help="the cluster.json that `provision` wrote")
     record.add_argument("--output", type=Path, required=True, help="the record, as gzipped JSON lines")
     record.add_argument("--hostile-depots", type=int, nargs="*", default=[], help="depots that will turn hostile")
-    record.add_argument("--external-officers", action="store_true", help="leave depot 0 and all proposals to others")
+    record.add_argument("--external-officers", action="store_true", help="leave the proposals to another program")
     start_medium = add_command("start-medium", parents=[program, machine], help="start the medium in the background")
     start_medium.add_argument("--listen-address", required=True, metavar="IP:PORT")
     start_medium.add_argument("--nodes", type=int, required=True)

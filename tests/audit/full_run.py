@@ -90,8 +90,7 @@ class FullCluster(LocalCluster):
         disk_time_s = 0.0
         if copy_share is not None:
             await self.sleep_until(copy_share)
-            disk_time_s = time.time()
-            await asyncio.gather(*(asyncio.to_thread(self.copy_disk, node) for node in nodes))
+            disk_time_s = await self.copy_disks(nodes)
         await self.sleep_until(start_share)
         start_s = time.time()
         self.print_event(f"{kind} of {len(nodes)} nodes")

@@ -144,14 +144,19 @@ class LocalCluster:
         for kind, nodes in schedule:
             await asyncio.sleep(self.interval_s)
             if not self.faults:
-                await asyncio.gather(*(asyncio.to_thread(self.copy_disk, node) for node in self.victims["rollback"]))
+                disk_time_s = await self.copy_disks(self.victims["rollback"])
             start_s = time.time()
             for node in nodes:
                 self.begin_fault(kind, node)
             await asyncio.sleep(self.interval_s)
-            self.faults.append(Fault(kind, nodes, start_s, time.time()))
+            self.faults.append(Fault(kind, nodes, start_s, time.time(), disk_time_s if kind == "rollback" else 0))
             for node in nodes:
                 self.end_fault(kind, node)
+
+    async def copy_disks(self, nodes: list[int]) -> float:
+        """Return a time by which every copy was complete."""
+        await asyncio.gather(*(asyncio.to_thread(self.copy_disk, node) for node in nodes))
+        return time.time()
 
     def copy_disk(self, node: int) -> None:
         directory, process = get_node_directory(self.output_directory, node), self.processes[f"node-{node}"]

@@ -57,8 +57,7 @@ class Load:
     seed: int
     collection: str
     hostile_depots: Sequence[int] = ()
-    # Whether another program submits signed files at depot 0. Those use up that depot's airtime, so it gets no load,
-    # and an approval by radio would take their nonce, so the recorder publishes no proposals.
+    # Whether another program submits signed files. The recorder then approves nothing, which would take their nonce.
     has_external_officers: bool = False
 
     def format_options(self) -> list[str]:
@@ -191,8 +190,9 @@ class Recorder:
     async def generate_load(self) -> list[asyncio.Task[None]]:
         start_s, tasks = self.transport.get_time_s(), []
         # The arrivals have their own generator, so that they do not depend on the order in which replies arrive.
-        depots = self.honest_depots[1:] if self.load.has_external_officers else self.honest_depots
-        arrivals = generate_arrivals(depots, self.load.rate_per_s, self.load.duration_s, random.Random(self.load.seed))
+        arrivals = generate_arrivals(
+            self.honest_depots, self.load.rate_per_s, self.load.duration_s, random.Random(self.load.seed)
+        )
         for time_s, depot, kind, entry_count in arrivals:
             await asyncio.sleep(start_s + time_s - self.transport.get_time_s())
             for entry in self.workload.create_entries(depot, kind, entry_count):

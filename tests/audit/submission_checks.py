@@ -82,8 +82,10 @@ def check_unknown_replies(history: History) -> Observations:
             own_gaps = [gap for gap in history.gaps[depot] if any(height in gap for height in depot_heights[depot])]
             may_be_skipped = any(tried_height < gap[-1] for gap in own_gaps)
             is_scan = bodies[0]["kind"] in ("issue", "basket") and "household" in bodies[0]
-            is_old_scan = is_scan and history.has_fault_between(
-                ("rollback",), depot, submission.exchanges[0].sent_s, exchange.received_s
+            is_old_scan = is_scan and any(
+                depot in fault.nodes
+                and submission.exchanges[0].sent_s < fault.disk_time_s < fault.end_s < exchange.received_s
+                for fault in history.faults
             )
             yield (
                 is_orphan or may_be_skipped or is_old_scan,

@@ -46,7 +46,7 @@ class Assumptions:
 def get_latencies(history: History) -> Iterator[tuple[Submission, float, bool]]:
     """Yield each accepted entry, the seconds from the accepted POST to its final status, and if a deadline applies."""
     assumptions = Assumptions(history)
-    for submission in (each for each in history.submissions.values() if each.depot not in history.hostile_starts_s):
+    for submission in history.submissions.values():
         for accepted in submission.get_replies("pending")[:1]:
             final_s = next((each.received_s for each in submission.get_replies("committed", "unknown")), inf)
             end_s = min(final_s, accepted.sent_s + DEADLINE_S)
@@ -75,6 +75,20 @@ def follows_pending_message(history: History, post: Exchange) -> bool:
     )
 
 
+def count_recent_fragments(history: History, post: Exchange) -> int:
+    """Count the officers' fragments that the depot of `post` may have accepted in the 45 s before it, or has pending.
+
+    The commands send those, so the record has only their commits.
+    """
+    first_height, last_height = (history.get_highest_height(post.sent_s + each) for each in (-DEADLINE_S, DEADLINE_S))
+    fragment_count, start_height = 0, 0
+    for height, block in history.blocks.items():
+        for entry in (each for each in block["entries"] if (each["depot"], each["kind"]) == (post.node, "admin")):
+            start_height = start_height if entry["fragment"]["index"] else height
+            fragment_count += first_height < height and start_height <= last_height
+    return fragment_count
+
+
 def check_admission(history: History) -> Observations:
     """With at most f faulty nodes, a depot below 0.5 entries/s gets no 429, and a 503 only while it recovers."""
     assumptions = Assumptions(history)
@@ -86,6 +100,7 @@ def check_admission(history: History) -> Observations:
         start_s = post.sent_s - DEADLINE_S
         if (post.status == 202 or is_refused) and assumptions.hold_between(post.node, start_s, post.received_s):
             recent_count = sum(time_s > start_s for time_s in accepted_times[post.node][-100:])
+            recent_count += count_recent_fragments(history, post) if post.status == 429 else 0
             if recent_count < GUARANTEED_RATE_PER_S * DEADLINE_S:
                 yield not is_refused, f"{post.describe_request()}: {post.status} after {recent_count} entries in 45 s"
         if post.status == 202:
@@ -162,7 +177,8 @@ def summarize_seconds(values: list[float]) -> Json:
 
 def measure_timing(history: History) -> Json:
     """Return figures that no check limits, including those of entries to which the deadline does not apply."""
-    latencies = list(get_latencies(history))
+    # The record has no final status for an entry that was pending when its depot turned hostile.
+    latencies = [each for each in get_latencies(history) if each[2] or each[0].depot not in history.hostile_starts_s]
     accepted = ((each, each.get_replies("pending", "committed", "unknown")) for each in history.submissions.values())
     figures = {
         "latency under the assumptions": summarize_seconds([value for _, value, covered in latencies if covered]),
