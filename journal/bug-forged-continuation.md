@@ -9,3 +9,5 @@ A leader announces none once a collection after such a poll has failed. So a for
 **Cost.** None that four seeds show: `counter` had a median p99 of 7.45 s against 7.40 s, and `counter_silent` 7.9 s against 8.2 s (seeds 62001 to 62004).
 
 **Tests.** `a_signed_plan_replaces_a_forged_continuation` and `a_continuation_follows_only_a_poll_and_only_collects`.
+
+The strategy `forge_continuations` shows no gain: with 49 forgers, p99 was 9.6 to 12.4 s before and 9.9 to 11.0 s after (seeds 62001 to 62003).

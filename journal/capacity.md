@@ -80,6 +80,19 @@ With the first seed and 180 s of load, `burst_zipf` at 300 entries/s has p99 19.
 and nodes then failed on the new leader's first manifest. Parity was off for the rest of the load, which left about 440 entries/s. The cause of the refusal is not established. The likeliest is a false match of the batch's
 16-bit MAC: the leader tries it on every partial concatenation and on up to four lengths of each recovered chunk, some 400 times per round. Stating the batch's length in its first chunk would leave one try.
 
+**The collapse at 500 entries/s**, seed 91002, had another cause. At 172 s at least three nodes lacked symbols after one large block's parity, while 128 voted. Every node took
+that for wrong parity, and paused it for 5 minutes. This is inferred from the pause's end and the nodes' reports. Such failures are correlated, since a relay that misses the plan fails all receivers.
+Neither traced collapse showed a false match of a MAC.
+
+One round per minute with at most 12 such nodes now causes no pause, and neither does a leader's own failure to decode. Parity that contradicts itself still does.
+
+| Entries/s | Before, seeds 91001 to 91003: p99 s | After, seeds 62001 to 62004 | Runs with a late accepted entry |
+|---|---|---|---|
+| 500 | 20, 248, 20 | 21, 22, 21, 20 | 1 of 3, then 0 of 4 |
+| 700 | 70, 313, 35 | 47, 34, 29, 51 | 2 of 3, then 0 of 4 |
+
+The collapse at 700 with seed 91002 had further causes, which remain. A node that missed one plan lacked a whole block, whose service took 4 to 6 s of a lease, and complaints ended three terms in a row.
+
 ## What stands in the way
 
 - **A sudden, far larger load.** A depot learns of an overload only from the next grants. Until then each may accept 150 entries, which together fill four blocks. A limit that is

@@ -196,10 +196,10 @@ define_tests! {
     survives_collude: Collude,
     survives_eclipse_coordinators: EclipseCoordinators,
     survives_forge_height_proofs: ForgeHeightProofs,
-    survives_false_challenges: FalseChallenges,
     survives_false_readiness: FalseReadiness,
     survives_stage_censorship: StageCensorship,
     survives_serve_unscheduled: ServeUnscheduled,
+    survives_false_challenges: FalseChallenges,
 }
 
 macro_rules! define_deadline_tests {

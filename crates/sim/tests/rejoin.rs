@@ -563,3 +563,37 @@ fn ledger_resumes_if_every_node_awaits_the_others() {
         assert_recovered(simulation, &nodes[..16 - hostile_count], 1);
     }
 }
+
+/// Returns the seconds until 40 resumed nodes of 60 on a ridge await only the depot that is off, while 12 follow `strategy`.
+fn measure_height_collection_s(strategy: Strategy, seed: u64) -> Option<i64> {
+    let lost_nodes = Vec::from_iter(0..40);
+    let faults = vec![
+        create_fault(FaultKind::Wipe, &lost_nodes, 40, 45),
+        create_fault(FaultKind::Crash, &[47], 30, 999),
+        create_fault(FaultKind::Byzantine(strategy), &Vec::from_iter(48..60), 150, 999),
+    ];
+    let mut scenario = create_quiet_scenario(60, 520, faults);
+    (scenario.medium.topology, scenario.medium.hilltop_count) = (Topology::Ridge, 3);
+    let mut simulation = start_simulation(&scenario, 0, seed);
+    simulation.run_until(160 * SECOND_US);
+    let resume_height = (40..60).filter_map(|node| Some(simulation.get_ledger(node)?.height())).max();
+    simulation.set_options(Options { resume_height, ..Options::default() });
+    lost_nodes.iter().for_each(|&node| simulation.restart_node(node));
+    (60..360).step_by(10).find(|time_s| {
+        simulation.run_until((160 + time_s) * SECOND_US);
+        let mut statuses = lost_nodes.iter().map(|&node| simulation.get_status(node).unwrap().0);
+        statuses.all(|status| status.is_disk_lost || status.awaited_depots.iter().eq([47]))
+    })
+}
+
+/// See `journal/height-challenges.md`.
+#[test]
+#[should_panic(expected = "known bug: forged challenges delay the signed heights")]
+fn signed_heights_cross_a_ridge_within_three_minutes_under_false_challenges() {
+    let durations_s = [3, 7].map(|seed| measure_height_collection_s(Strategy::FalseChallenges, seed));
+    assert!(durations_s.iter().all(Option::is_some), "{durations_s:?}");
+    assert!(
+        durations_s.iter().all(|&duration_s| duration_s <= Some(180)),
+        "known bug: forged challenges delay the signed heights: {durations_s:?}"
+    );
+}

@@ -2,7 +2,7 @@
 
 use slotledger_consensus::statement::get_neighbor_list_message;
 use slotledger_consensus::timing::SLOT_US;
-use slotledger_consensus::wire::{Frame, NeighborList, SignedNeighborList};
+use slotledger_consensus::wire::{Frame, NeighborList, Plan, SignedNeighborList};
 use slotledger_crypto::{NodeIndex, NodeSet};
 
 use crate::harness::{PEERS, Script};
@@ -11,13 +11,16 @@ use crate::harness::{PEERS, Script};
 /// whether it repeats it.
 fn deliver_list(signer: NodeIndex, age_slots: i32) -> (bool, bool) {
     let mut script = Script::new();
+    // A node that has missed the plans uses its windows to report a lag.
+    script.ensure_lease();
+    script.run_plan(Plan::default());
     let slot = script.host.get_time().slot().strict_sub_signed(age_slots);
     let list =
         NeighborList { node: PEERS[0], slot, good_gateways: NodeSet::from_iter([PEERS[1]]), ..Default::default() };
     let signature = script.sign_message(signer, &get_neighbor_list_message(&script.get_ledger().chain_id(), &list));
     let frame = Frame::NeighborList(SignedNeighborList { list, signature });
     script.host.deliver_as_owner(PEERS[1], &frame);
-    let end_us = script.host.now_us + 400 * SLOT_US;
+    let end_us = script.host.now_us + 100 * SLOT_US;
     script.host.wait_until(|host| host.now_us >= end_us);
     (script.host.node.peers().neighbor_lists().find_list(PEERS[0]) == Some(&list), script.host.frames.contains(&frame))
 }
