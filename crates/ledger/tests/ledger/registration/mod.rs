@@ -155,6 +155,19 @@ fn late_issue_reaches_those_who_left_after_it() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a late issue follows a card's former persons")]
+fn late_issue_to_a_reopened_card_does_not_charge_its_former_persons() {
+    let mut fixture = create_fixture();
+    let split = fixture.assert_applied(1, create_split(1, 3, 2));
+    fixture.assert_applied(1, create_reverse(split));
+    fixture.assert_applied(1, create_registration(3, 2));
+    fixture.advance_days(1);
+    fixture.apply_operation(json!({"revoke_households": fixture.list_changes(&[3])}));
+    fixture.assert_applied(1, create_late_issue(3, 100, fixture.get_date(1)));
+    assert_eq!(fixture.list_remaining([1]), [300], "known bug: a late issue follows a card's former persons");
+}
+
+#[test]
 fn sums_of_collections_do_not_span_a_split() {
     let mut fixture = create_fixture();
     let oil = json!({"kind": "issue", "item": "oil", "quantity": 3, "household": 1});
