@@ -118,3 +118,17 @@ for 5.9 s, since votes take 1.12 s of each round of 2.18 s. [The round's budget]
 
 Have the fixes of leadership ended the regressions above without causing others, and which figures does the release have? As before, that needs about 1,300 runs at full size,
 now on the unused seeds from 120001, while the development machine runs the tests. Twelve machines with 8 cores run them, and the comparison with the outside engines.
+
+The answer is in [performance.md](../docs/performance.md). These are the runs that miss, of ten, before (ac7b14fc, seeds from 91001) and after (7c4f9bbf, seeds from 120001).
+The seeds differ, so small changes mean little.
+
+| Scenario | Before | After |
+|---|---|---|
+| `coordinated_dense_bursts`, `coordinated_false_appeals` | 10, 7 | 0, 0 |
+| `hostile_proposer`, `mixed`, `equivocate`, `eclipse`, `garbage` | 5, 5, 7, 4, 6 | 0, 0, 3, 1, 4 |
+| `ridge`; with two side valleys | 2; 4 | 0; 5, of which two did not complete |
+| `covert`, `fork_attempt` | 4, 2 | 7, 3 |
+| `mass_crash_valley_common`, of 20 | 4 | 7 |
+| `random`, of 300, with the two generators | 24, 31 | 11, 29 |
+
+`counter` stayed at 7.4 s, with the same round, so the second table still holds.
