@@ -36,3 +36,5 @@ neither heard the other for the whole trial of 27 s. A leader stopped only after
 
 Unanswered polls of a trial now count too. With the same limit for all, both candidates stopped together, and the restart took 68 s. The limit now depends
 on the node's index, and it takes 46 s.
+
+**Open.** With a deaf leader, one of 12 seeds now stalls for 45 s. The successor's clock had drifted 1.5 ms from the others' while it led, and it moved to their grid only 30 s later.
