@@ -57,3 +57,27 @@ Blaming hidden plans sooner changed none of five runs. Keeping eclipsed nodes ou
 
 - One hostile turn takes 14 s without a block, and its successor must first serve 30 eclipsed depots. So five of those eight runs exceed 45 s, by up to 4 s.
 - A hostile coordinator that follows `chain_trials` jams after each of its turns: 77, 83, 118 and two stuck runs. That was before rule C6, and was not measured again.
+
+## Liars staged the proof at 150 nodes
+
+The rules above had been tested with 31 nodes. With 150 and honest coordinators, `dense_bursts` missed the deadline in 10 of 10 runs and `false_appeals` in 7.
+In all four traced runs, the first node suspended the coordinators 82 to 85 s after the attack had begun, while blocks committed every 3 to 4 s. So O6 was the cause, and no
+earlier delay. The late entries came from the elections that followed.
+
+Both strategies hide a signed batch from the current leader. 49 liars sign up to 3.3 of those a second. The 100 honest owners forward at most 2.2, of which the leader loses 30%,
+and a leader dropped what it had not proposed by the end of its 13 s. Some of the first 49 batches therefore outlasted the 60 s by chance.
+
+| Change | Why |
+|---|---|
+| A leader proposes every batch that it has overheard, also before its term | The next coordinator has usually heard what was hidden from this one, so most batches need no forward at all |
+| After 20 of its 60 s, a batch that is in no block is forwarded in every free window | Liars can hide from all coordinators and use up the limited rate. A node's own unscheduled batch goes first. |
+| Time counts only while a quorum runs: a certificate in the last 19 s, or owner frames of a quorum since then | Any 90 s without a quorum had suspended honest coordinators |
+
+The three were measured only together; [bug-attacks-at-150-nodes.md](bug-attacks-at-150-nodes.md) has the figures. With five hostile coordinators, every entry still commits.
+The longest waits on two seeds from 62001 were 177 and 167 s under `covert`, and 117 and 156 s under `censor`.
+
+- **Blocks as the evidence** were rejected on paper: hostile coordinators can renew leases, or pass on trials, without any block.
+- **Restarting the timer in a stall** was rejected too. One certificate a minute would then prevent every proof, so the timer only pauses.
+- **Counting any frame as a sign of a running node** failed its test: in a stall, plans overlap and lent windows name the wrong sender. 16 of 31 nodes seemed a quorum.
+- **Left open.** A node in terrain may never hear a quorum. If all coordinators are hostile and never take a lease, it relies on the hourly election (O7).
+  Under lasting complaints, that election also has a hostile winner one time in three with honest coordinators. No simulated run is long enough to meet it.

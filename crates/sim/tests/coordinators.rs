@@ -144,12 +144,11 @@ fn status_names_the_hostile_coordinator_and_its_predecessors_skip_it() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: false suspicion")]
 fn few_nodes_suspect_an_honest_coordinator() {
     for seed in 2..=20 {
         let (_, counts) = play_hostile_coordinator(seed);
         let is_clear = counts[1..].iter().all(|&count| 3 * count < counts[0]);
-        assert!(is_clear, "known bug: false suspicion: seed {seed} has these numbers of accusers: {counts:?}");
+        assert!(is_clear, "seed {seed} has these numbers of accusers: {counts:?}");
     }
 }
 

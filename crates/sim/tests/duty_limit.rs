@@ -46,14 +46,11 @@ fn three_coordinators_of_ten_nodes_keep_the_limit() {
     assert!(max_s <= 20.0, "{max_s}");
 }
 
-/// Only the deadline is expected to fail. An exceeded limit panics with another message.
 #[test]
-#[should_panic(expected = "known bug: late entries under exhausted airtime")]
 fn victim_of_hostile_plans_keeps_the_limit_and_the_deadline() {
     let attack = create_fault(FaultKind::Byzantine(Strategy::ExhaustAirtime), &[1, 2], 0, DURATION_S.into());
     let max_s = check_limit(&create_busy_scenario(7, 3, vec![attack]));
-    assert!(max_s.is_finite(), "an entry never committed");
-    assert!(max_s <= DEADLINE_S, "known bug: late entries under exhausted airtime: {max_s} s");
+    assert!(max_s <= DEADLINE_S, "an entry waited for {max_s} s");
 }
 
 /// Each boot would otherwise bring half a budget.
