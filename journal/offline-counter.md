@@ -109,3 +109,6 @@ date, which may be the first of the period. The ledger had marked that handover 
 Seed 233200, the only failure of 4,000 more, was a second ration. A node lost two disks, and gave out no ticket on the one between. `node.offline` then
 had ticket 0 and height 0, so the third, empty disk passed for complete, and served from a state below the depot's acknowledged height. The record now
 takes the height at each change of its state too. The search has no vote record, which would have closed a real counter if the node had voted meanwhile.
+
+An independent test then got a second ration with the backup of a former disk that `restore` had brought up to date: its ticket and its height both
+reached the record's. `restore` now deletes `node.offline`, so the next boot awaits a resend, as the manual had said.

@@ -53,11 +53,11 @@ impl OfflineRecord {
     ) -> Result<Self, OfflineRecordError> {
         let owner = blake3::Hasher::new().update(&public_key.to_bytes()).update(&chain_id).finalize().into();
         let content = Content { version: FORMAT_VERSION, owner, last_ticket, height, state: OfflineState::default() };
-        let mut record = Self { path: secret_key_file.with_extension("offline"), content };
+        let mut record = Self { path: get_record_path(secret_key_file), content };
         let stored = record.run_with_file(|file| {
             let mut bytes = [0; RECORD_BYTES];
             let byte_count = file.read_at(&mut bytes, 0)?;
-            File::open(path::absolute(&record.path)?.with_file_name(""))?.sync_all()?;
+            sync_parent_directory(&record.path)?;
             Ok(decode_content(&bytes[..byte_count]))
         })?;
         let trusted = stored.filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && !is_copy);
@@ -99,6 +99,24 @@ impl OfflineRecord {
         let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&self.path);
         file.and_then(|file| operation(&file)).map_err(|cause| OfflineRecordError { path: self.path.clone(), cause })
     }
+}
+
+/// Deletes the record durably, so that the next boot awaits a resend whatever its data directory has.
+pub(crate) fn delete_offline_record(secret_key_file: &Path) -> Result<(), OfflineRecordError> {
+    let path = get_record_path(secret_key_file);
+    let result = match std::fs::remove_file(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| sync_parent_directory(&path)),
+    };
+    result.map_err(|cause| OfflineRecordError { path, cause })
+}
+
+fn get_record_path(secret_key_file: &Path) -> PathBuf {
+    secret_key_file.with_extension("offline")
+}
+
+fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    File::open(path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 
 fn decode_content(bytes: &[u8]) -> Option<Content> {

@@ -11,6 +11,7 @@ use slotledger_ledger::{Batch, Block, CertifiedBlock, EncodedEntry, Ledger};
 use slotledger_replica::{ChainStep, Gap, Submission, SubmissionState, WriteBatch};
 
 use crate::config::{Config, ConfigError};
+use crate::offline_record::{OfflineRecordError, delete_offline_record};
 use crate::storage::{
     Checkpoints, CommittedEntries, OldDatabase, Reader, Replacement, StorageError, Writer, write_snapshot,
 };
@@ -48,6 +49,9 @@ pub enum RestoreError<E> {
     /// The data directory is unusable, or its node is running.
     #[error(transparent)]
     Storage(#[from] StorageError),
+    /// The file `node.offline` cannot be deleted.
+    #[error(transparent)]
+    OfflineRecord(#[from] OfflineRecordError),
     /// The source of the blocks failed.
     #[error(transparent)]
     Source(E),
@@ -167,6 +171,8 @@ fn rebuild_database<E>(
     drop(resolver);
     let summary = RestoreSummary { previous_height, height, filled_block_count: merger.filled_count };
     write_batch(&mut writer, &mut WriteBatch { voting_state, ..WriteBatch::default() })?;
+    // The added blocks would let the backup of a former disk pass for one that has every offline entry.
+    delete_offline_record(&config.secret_key_file)?;
     let (_directory_lock, copy_directory) = replacement.commit(writer, old_database)?;
     let checkpoints = Checkpoints::open(directory, &Reader::open(directory)?)?;
     checkpoint.iter().try_for_each(|state| checkpoints.write_state(state))?;

@@ -9,11 +9,12 @@ use rusqlite::types::Value;
 use rusqlite::{Connection, Row};
 use serde_json::json;
 use slotledger_ledger::{EncodedEntry, Outcome};
-use slotledger_replica::{Store, Submission, SubmissionState, WriteBatch};
+use slotledger_replica::{OfflineState, Store, Submission, SubmissionState, WriteBatch};
 
 use super::faulty_disk::FaultyDisk;
 use super::fixture::{Depot, assert_error_contains, copy_directory, create_issue};
 use super::storage::{create_depot_with_history, damage_rows, execute_sql, open_storage};
+use crate::offline_record::OfflineRecord;
 use crate::storage::{PAGE_BYTES, Reader};
 use crate::{RestoreError, RestoreSummary, restore_with_loss};
 
@@ -325,4 +326,17 @@ fn restore_stores_nothing_from_an_altered_archive() {
         assert_error_contains(depot.restore_blocks(), expected);
         assert_eq!(open_storage(&depot).unwrap().ledger.height(), 0);
     }
+}
+
+#[test]
+fn restored_data_directory_awaits_resent_offline_entries() {
+    let mut depot = Depot::new();
+    depot.append_sample_blocks();
+    let (ledger, key_path) = (&depot.ledger, &depot.config.secret_key_file);
+    let owner = (&ledger.committee().public_keys()[0], ledger.chain_id());
+    let open_record = || OfflineRecord::open(key_path, owner, (0, ledger.height()), false).unwrap();
+    open_record().write_state(OfflineState::default(), ledger.height()).unwrap();
+    assert!(!open_record().get_state().awaits_resend);
+    depot.restore_blocks().unwrap();
+    assert!(open_record().get_state().awaits_resend);
 }
