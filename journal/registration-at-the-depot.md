@@ -55,3 +55,10 @@ A correction of the date does not take back a dated `undo-depots` that undid cha
 | Registration to the commit of its issue, 150 simulated depots, of which 49 register 28-character cards as fast as they can | At most 30.3, 31.8, 27.3, 28.5 and 25.0 s (seeds 1 and 72001 to 72004; 5 or 6 households each) |
 | The same 49 without a daily limit | The card quota stops them after 86,666 changes. The snapshot grows by 6.7 MB, and an honest depot still registers 900 households. |
 | Property test, seeds 5000 to 5199 | 49,214 issues, 4,102 splits, 5,439 merges and 10,801 reversals; no share twice, and none lost in 1,549 complete periods. With half the carry-over it fails at once. |
+
+## A card that is registered again
+
+Another random stream of the reference model found a wrong charge. A confirmed or revoked registration leaves no stored change, so a card that an undone
+split had emptied still seems to have sent its persons back. Once it is suspended, a late issue to it follows them. The state cannot tell such a card
+from one that was never registered again, so admission cannot refuse the entry. `experiments/reopened-card.patch` records the reopening, and passes
+that stream and the ledger's registration tests. It changes state roots, and came after the rules of version 4 were fixed, so it needs the next version.
