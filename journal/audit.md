@@ -161,7 +161,8 @@ Three machines are the fewest that can answer: one that keeps its power for the 
 ### The question for an idle machine
 
 Does the audit of 150 processes keep its bounds on time when no other work delays a frame? On the loaded development machine, the runs of that size stalled,
-and the load could not be ruled out as the cause. One idle machine answers that.
+and the load could not be ruled out as the cause. One idle machine answers that. After the last fixes, two such machines repeat the audit on two seeds,
+and a third plays `counter` on real processes.
 
 ### Losses of power: the answer
 
