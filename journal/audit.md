@@ -136,14 +136,15 @@ so it does not verify that a moved household waits, and only households that nev
 | How a device notices a lost offline entry | It reads the entry before it resends it | Only resending, as before. The node books the copy, so that hid a loss. |
 | The nodes' ports | Below the kernel's ephemeral range | Port 0. On a busy machine, other programs took 3 of 150 ports before the nodes had started. |
 
-### Finds from reading the office work
+### Finds from reading the code
 
-Both were repeated on real processes, and fixed in the rules before the audit's runs.
+Each was repeated on real processes, and was gone there in the final build.
 
 | Trigger | Wrong answer |
 |---|---|
 | A household merges by mistake into one that has collected a ration per household, and the merge is reversed on that date | It was charged with that collection, and refused its own until the period ended. |
 | A waybill that has filled a request is reversed or lost after its replacement has been booked | The request stayed open although its goods had arrived. |
+| A depot loses its second disk after an offline handover. Its first disk is put back, and `restore` brings that up to date. | The node awaited no resend, so the household collected twice under `home_depot`. Without `restore` it was refused. |
 
 ### The question for separate machines
 
@@ -187,6 +188,8 @@ Each had 150 processes on one machine, three honest coordinators, 40 entries/s f
 |---|---|---|---|---|---|---|---|
 | `b8c59e74` | Overloaded | 12,917 | Passed | 1,228 / 11,169 | 21.6, 77.6, 334 | 3 of 55 | 30.8 |
 | `80b95849` | Idle | 12,126 | Passed | 698 / 9,660 | 18.8, 75.4, 333 | 4 of 48 | 37.4 |
+| `978c2659`, final, seed 1 | Idle | 12,125 | Passed | 104 / 10,433 | 18.9, 44.0, 74 | 2 of 60 | 33.6 |
+| `978c2659`, final, seed 2 | Idle | 12,269 | Passed | 1,142 / 10,267 | 20.4, 81.4, 93 | 11 of 60 | 34.8 |
 
 An earlier trial on the overloaded machine stalled for 80 s after the kill of all, with 3,500 pending entries and no attacker. Each coordinator spent its term collecting them.
 
@@ -198,3 +201,16 @@ An earlier trial on the overloaded machine stalled for 80 s after the kill of al
 
 Three failures were the auditor's own. The model lacked the wait after a reversed registration. The checker rejected the documented `stale` replies of suspended and of lagging nodes.
 And it did not count the officers' fragments toward their depot's guaranteed rate. The run of `80b95849` therefore gave that depot no load; later runs do again, and count them.
+
+### The final verdict
+
+In the two runs of `978c2659`, nothing confirmed was lost or applied twice, and no answer was wrong, in 462,994 requests. Each run had every event that `coverage.py` lists.
+The guaranteed rate, the recovery from the kill of all and the completion of every entry held. **Two promises of time did not:**
+
+| Promise | Miss |
+|---|---|
+| 45 s | 1.0% and 11.1% of the entries were late, by up to 48 s. All but 16 were accepted between the start of the load and the suspension of the attackers. |
+| Catching up within the missing history plus 30 s | Nodes that were cut off for 54 s across a change of the link key needed a median of 68 and 214 s, for a limit of 84 s. |
+
+The runs took 491 and 550 s with their setup. The run with losses of power was not repeated on this build, whose `node.offline` also records the height at each change of its state.
+Under `any_depot`, the report of exceptions listed exactly the model's four overdraws in one run of 28 nodes on `b8c59e74`; that comparison is no check of the audit.
