@@ -152,6 +152,8 @@ fn restore_creates_every_file_as_the_user_of_the_node() {
     let data_directory = cluster.manifest().nodes[0].data_dir.clone();
     let config_path = cluster.directory().get_node_directory(0).join("node.toml");
     fs::set_permissions(cluster.get_path(""), fs::Permissions::from_mode(0o755)).unwrap();
+    // The node's user must be able to write beside its key.
+    fs::set_permissions(cluster.directory().get_node_directory(0), fs::Permissions::from_mode(0o777)).unwrap();
     // Only root may do this, and only root can restore for another user.
     let _ = chown(&config_path, Some(65534), None);
     fs::remove_dir_all(&data_directory).unwrap();

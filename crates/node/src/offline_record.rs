@@ -21,8 +21,8 @@ const RECORD_BYTES: usize = 64;
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use {path}: {cause}; the node needs write access in the directory of secret_key_file")]
 pub struct OfflineRecordError {
-    path: PathBuf,
-    cause: io::Error,
+    pub(crate) path: PathBuf,
+    pub(crate) cause: io::Error,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

@@ -216,12 +216,11 @@ fn check_completion(name: &str, edit_scenario: fn(&mut Scenario)) {
             .into_iter()
             .partition(|failure| failure.ends_with("never committed"));
         assert_eq!(others.iter().find(|failure| !failure.contains("ended at height")), None, "seed {seed}");
-        assert!(stuck_rows.is_empty(), "known bug: uncommitted entries under attack: seed {seed}");
+        assert!(stuck_rows.is_empty(), "seed {seed} leaves entries uncommitted");
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug: uncommitted entries under attack")]
 fn every_entry_commits_under_chained_trials() {
     check_completion("eclipse", |scenario| set_strategy(scenario, Strategy::ChainTrials));
 }

@@ -79,6 +79,7 @@ impl Workload {
             let blocks = self.depot.blocks[..confirmed.height as usize].iter().cloned().map(Ok::<_, Infallible>);
             return restore(&self.depot.config, blocks).map(drop).map_err(|error| match error {
                 RestoreError::Storage(error) => error,
+                RestoreError::OfflineRecord(error) => StorageError { directory: error.path, cause: error.cause.into() },
                 error => panic!("{error}"),
             });
         };

@@ -68,7 +68,9 @@ impl<'a> Scope<'a> {
             _ => None,
         };
         // A new rule joins the earlier sheets, but a stored one must not join those that `--source` has separated.
-        let is_unique = |it: &BTreeSet<(_, _)>| it.iter().is_sorted_by(|left, right| left.0 < right.0);
+        // An import that lost a race has left a note, and so a sheet without lines.
+        let has_lines = |(_, sheet): &&(_, &str)| history.lines.iter().any(|booked| booked.sheet == Some(*sheet));
+        let is_unique = |it: &BTreeSet<_>| it.iter().filter(has_lines).is_sorted_by(|left, right| left.0 < right.0);
         let selected_sheets = selected_sheets.filter(|it| is_unique(it) || rule != history.get_rule(file));
         scope.is_stated = selected_sheets.is_some() || !id_sheets.is_empty();
         scope.sheets.extend(selected_sheets.into_iter().flatten().map(|(_, sheet)| sheet));
