@@ -1,13 +1,12 @@
-//! Blocks that release 0.3.0 executed under rule versions 1 to 3 give the same outcomes and roots.
-//! `testdata/release-0.3.0/README.md` describes the files.
+//! Blocks that releases 0.3.0 and 0.4.0 executed under rule versions 1 to 4 give the same outcomes and roots.
+//! The `README.md` of each directory in `testdata` describes the files.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::Deserialize;
 use slotledger_ledger::{Block, Genesis, Ledger};
 
-const RECORDED_BLOCK_COUNT: usize = 44_393;
 /// The replay continues from a decoded snapshot at each multiple of this height, as a restarted node does.
 const SNAPSHOT_INTERVAL_BLOCKS: u64 = 64;
 
@@ -25,10 +24,6 @@ struct RecordedBlock {
     /// The block hash covers the state root, the movements, the date and which entries were applied.
     block_hash_prefix: [u8; 4],
     outcomes_hash_prefix: [u8; 4],
-}
-
-fn get_data_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata/release-0.3.0")
 }
 
 /// Returns a description of the first block of `history` whose result differs from the recorded one.
@@ -62,9 +57,8 @@ fn find_difference(genesis: &Genesis, history: &History) -> Option<String> {
     None
 }
 
-#[test]
-fn every_block_of_release_0_3_0_gives_its_recorded_outcomes_and_root() {
-    let directory = get_data_directory();
+fn replay_release(directory_name: &str, expected_block_count: usize) {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata").join(directory_name);
     let geneses: Vec<Genesis> = serde_json::from_slice(&fs::read(directory.join("geneses.json")).unwrap()).unwrap();
     let (mut block_count, mut differences) = (0, Vec::new());
     for file in fs::read_dir(directory.join("histories")).unwrap().map(Result::unwrap) {
@@ -75,5 +69,15 @@ fn every_block_of_release_0_3_0_gives_its_recorded_outcomes_and_root() {
         }
     }
     assert!(differences.is_empty(), "{} histories differ:\n{}", differences.len(), differences.join("\n"));
-    assert_eq!(block_count, RECORDED_BLOCK_COUNT);
+    assert_eq!(block_count, expected_block_count);
+}
+
+#[test]
+fn every_block_of_release_0_3_0_gives_its_recorded_outcomes_and_root() {
+    replay_release("release-0.3.0", 44_393);
+}
+
+#[test]
+fn every_block_of_release_0_4_0_gives_its_recorded_outcomes_and_root() {
+    replay_release("release-0.4.0", 78_657);
 }
