@@ -265,7 +265,7 @@ fn upgrade_of_release_0_2_0_only_uses_a_nonce_and_drops_the_scheduled_operation(
 #[test]
 fn upgrade_of_release_0_3_0_only_uses_a_nonce() {
     check_state_under_latest_rules("release-0.3.0/lock", |admin| {
-        (admin["next_nonce"], admin["rule_version"]) = (json!(11), json!(4));
+        (admin["next_nonce"], admin["rule_version"]) = (json!(11), json!(5));
         admin["results"].as_array_mut().unwrap().push(json!({"nonce": 10, "operation": "activate_rule_version_4"}));
     });
 }

@@ -6,7 +6,7 @@
 use crate::Fragment;
 
 /// The latest rule version that this software executes. It also executes all earlier ones.
-pub const RULE_VERSION: u32 = 4;
+pub const RULE_VERSION: u32 = 5;
 /// The rule version of release 0.1.0.
 pub const FIRST_RULE_VERSION: u32 = 1;
 /// The first rule version whose entries carry stated facts.

@@ -11,7 +11,8 @@ use crate::{
     request::FindCard,
     rules::Executor,
     state::{
-        CardRecord, ChangeId, DailyChangeCount, Household, HouseholdStatus, MemberChange, ProvisionalChange, UndoRecord,
+        CardRecord, ChangeId, DailyChangeCount, Household, HouseholdStatus, MemberChange, ProvisionalChange,
+        ReopenedCard, UndoRecord,
     },
 };
 
@@ -239,6 +240,11 @@ impl Executor<'_> {
         self.record_reassignment(id);
         self.globals.registered_count += 1;
         let first_card = household.first_card.unwrap_or(id);
+        if self.has_version_5_rules()
+            && let Some((last_id, ..)) = self.iter_changes(first_card).last()
+        {
+            self.transaction.put(first_card, &ReopenedCard(last_id + 1));
+        }
         let status = HouseholdStatus::Registered { size, home_depot: Some(self.depot), replacement_count: 0 };
         self.put_household(id, Household { status, ..household });
         Ok(first_card)

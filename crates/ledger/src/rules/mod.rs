@@ -248,6 +248,11 @@ impl<'a> Executor<'a> {
         self.parent.rule_version >= 4
     }
 
+    /// Returns whether the block has rule version 5 or later. The results of earlier versions must never change.
+    pub fn has_version_5_rules(&self) -> bool {
+        self.parent.rule_version >= 5
+    }
+
     /// Returns whether the block has one of the rule versions 1 to 3, for which alone [`frozen`] is called.
     pub fn has_frozen_rules(&self) -> bool {
         !self.has_version_4_rules()

@@ -80,6 +80,10 @@ pub(crate) struct MergedHousehold {
     pub target: CardNumber,
 }
 
+/// A supervisor has registered the card with this identifier again. The changes below this number moved other persons.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ReopenedCard(pub ChangeId);
+
 /// The last change that has taken persons from a household, or brought it persons from another.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct LastMove {

@@ -13,10 +13,10 @@ use super::{
     LegacyProposalCount, LinkKeyRecord, LotHistory, LotHistoryStart, MergedHousehold, NextChangeId, NextRegisterIndex,
     OfficerNames, OfflineDepot, OfflineSettings, Overdraws, PrecedingCount, ProvisionalChange, PublicationRecord,
     PublishedBody, QuotaUsage, ReadinessReport, Reassignment, ReassignmentHeight, RecallDates, RecalledLots, Record,
-    RefundedRanges, ReplacedLimits, ReplacementChange, ReplacementOrigin, RescheduledProposal, RetainedShipments,
-    Route, RuleVersion, SaltSeed, ScheduledProposal, Settings, SettledChange, Shipment, Stock, SubmitterName,
-    SuspendedDepot, SuspensionNonces, SystemEntries, UndoRecord, UpgradeRecord, Waybill, WaybillEpochs, WaybillFacts,
-    WaybillRoute,
+    RefundedRanges, ReopenedCard, ReplacedLimits, ReplacementChange, ReplacementOrigin, RescheduledProposal,
+    RetainedShipments, Route, RuleVersion, SaltSeed, ScheduledProposal, Settings, SettledChange, Shipment, Stock,
+    SubmitterName, SuspendedDepot, SuspensionNonces, SystemEntries, UndoRecord, UpgradeRecord, Waybill, WaybillEpochs,
+    WaybillFacts, WaybillRoute,
 };
 use crate::{CardNumber, Catalog, Committee, ItemIndex, Officers, OperationResult, RegistrationPolicy};
 
@@ -126,4 +126,5 @@ define_tables! {
     Overdraws: CardNumber,
     ReplacedLimits: ItemIndex,
     ReassignmentHeight: CardNumber,
+    ReopenedCard: CardNumber,
 }

@@ -157,3 +157,20 @@ fn upgrade_keeps_the_state_and_earlier_entries_stay_reversible() {
     fixture.assert_applied(5, json!({"kind": "return", "waybill": waybill}));
     assert_eq!((fixture.get_rice_allowance(777).used, fixture.get_stock(5, "rice")), (2, 99_900));
 }
+
+#[test]
+fn start_of_rule_version_5_keeps_the_nonce_scheduled_operations_and_pending_proposals() {
+    let mut fixture = Fixture::with_rule_version(4);
+    fixture.schedule_operation(1, json!({"update": {"register_households": {"card": 1, "size": 3}}}));
+    let bundle = fixture.create_bundle(json!([{"update": {"register_households": {"card": 2, "size": 4}}}]));
+    let publication = fixture.publish_bundle(0, &bundle).unwrap();
+    fixture.submit_message(0, &fixture.sign_approval(&publication, 0)).unwrap();
+    let next_nonce = fixture.ledger.get_admin_view().next_nonce;
+
+    fixture.announce_rules(5);
+    fixture.commit_entries([]);
+    assert_eq!((fixture.ledger.rule_version(), fixture.ledger.get_admin_view().next_nonce), (5, next_nonce));
+    fixture.submit_message(1, &fixture.sign_approval(&publication, 1)).unwrap();
+    fixture.advance_days(1);
+    assert_eq!([1, 2].map(|card| fixture.ledger.get_household(card).size), [3, 4]);
+}

@@ -7,7 +7,7 @@ use crate::{
     rules::Executor,
     state::{
         ChangeId, ChangeLink, Departure, Household, HouseholdStatus, LastMove, MemberChange, MergedHousehold,
-        NextChangeId, ProvisionalChange, SettledChange,
+        NextChangeId, ProvisionalChange, ReopenedCard, SettledChange,
     },
 };
 
@@ -139,6 +139,7 @@ impl Executor<'_> {
             && let Some((id, change, _)) = self.iter_changes(first_card).last()
             && change.departure.is_some_and(|it| (it.source, it.remaining_size) == (first_card, 0))
             && id >= min_id
+            && self.transaction.get(first_card).is_none_or(|ReopenedCard(first_id)| id >= first_id)
             && self.get_change_date(&change) < date
             && let Some((target, _)) = self.find_former_holder(change.target)
         {

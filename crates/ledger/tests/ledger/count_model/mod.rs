@@ -39,7 +39,7 @@ struct Profile {
 }
 
 const ORDINARY: Profile = Profile {
-    rule_version: 4,
+    rule_version: slotledger_ledger::RULE_VERSION,
     dated_probability: 1.0,
     late_probability: 0.0,
     has_exceptions: false,

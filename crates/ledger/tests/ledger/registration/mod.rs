@@ -155,7 +155,6 @@ fn late_issue_reaches_those_who_left_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a late issue follows a card's former persons")]
 fn late_issue_to_a_reopened_card_does_not_charge_its_former_persons() {
     let mut fixture = create_fixture();
     let split = fixture.assert_applied(1, create_split(1, 3, 2));
@@ -164,7 +163,7 @@ fn late_issue_to_a_reopened_card_does_not_charge_its_former_persons() {
     fixture.advance_days(1);
     fixture.apply_operation(json!({"revoke_households": fixture.list_changes(&[3])}));
     fixture.assert_applied(1, create_late_issue(3, 100, fixture.get_date(1)));
-    assert_eq!(fixture.list_remaining([1]), [300], "known bug: a late issue follows a card's former persons");
+    assert_eq!(fixture.list_remaining([1]), [300]);
 }
 
 #[test]
