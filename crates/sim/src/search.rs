@@ -7,6 +7,7 @@
 
 mod disks;
 mod draws;
+mod rings;
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ use crate::officers::{Change, Officers};
 use crate::{RecordFault, Run, Settings, SetupError, Simulation};
 pub use disks::Statement;
 use draws::*;
+pub use rings::RingPlan;
 
 /// Clients go on submitting for this long into the liveness phase.
 const LIVENESS_LOAD_S: u32 = 60;
@@ -42,6 +44,19 @@ pub enum Size {
     Large,
     /// 4 to 13 honest nodes, any number of which lose or roll back their disks, while the committee grows and shrinks.
     Disks,
+    /// 4 to 24 honest nodes with dead links and waves, whose ledger may fall idle as the last fault ends.
+    Rings,
+}
+
+/// What a case requires beside safety.
+#[derive(Clone, Debug)]
+pub enum Criterion {
+    /// Every row commits before the end.
+    Completion,
+    /// The members recover if at most f of them have had a disk fault. Otherwise the ledger may halt.
+    Recovery,
+    /// The nodes catch up and the entries commit within the promised times.
+    Deadlines(RingPlan),
 }
 
 /// The run that one seed draws.
@@ -62,18 +77,20 @@ pub struct Case {
     pub record_faults: Vec<RecordFault>,
     /// What the operators of lost disks state after the last fault.
     pub statement: Option<Statement>,
-    /// Whether the case is of [`Size::Disks`], in which the ledger may halt.
-    pub has_disk_faults_only: bool,
+    /// What the case requires.
+    pub criterion: Criterion,
 }
 
 impl Case {
     /// Draws the case of `seed`.
     pub fn draw(size: Size, seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        if size == Size::Disks {
-            return disks::draw_case(seed, rng);
-        }
-        let node_count = if size == Size::Small { rng.random_range(4..=16) } else { 150 };
+        let node_count = match size {
+            Size::Small => rng.random_range(4..=16),
+            Size::Large => 150,
+            Size::Disks => return disks::draw_case(seed, rng),
+            Size::Rings => return rings::draw_case(seed, rng),
+        };
         let mut scenario = Scenario {
             node_count,
             duration_us: i64::from(SAFETY_PHASE_S + LIVENESS_PHASE_S) * SECOND_US,
@@ -148,7 +165,7 @@ impl Case {
             clock_errors,
             record_faults,
             statement: None,
-            has_disk_faults_only: false,
+            criterion: Criterion::Completion,
         }
     }
 
@@ -161,9 +178,9 @@ impl Case {
         }
     }
 
-    fn play_phases(&self) -> Result<(Run, Vec<String>), SetupError> {
+    /// Plays the scenario to its end, and returns the officers.
+    fn play_workload(&self, simulation: &mut Simulation) -> Officers {
         let scenario = &self.scenario;
-        let mut simulation = Simulation::new(scenario, &self.settings)?;
         for &(node, error_days) in &self.clock_errors {
             simulation.set_clock_error(node, error_days);
         }
@@ -174,16 +191,30 @@ impl Case {
         for until_us in (SECOND_US..=scenario.duration_us).step_by(SECOND_US as usize) {
             simulation.extra_loss = if until_us <= SAFETY_PHASE_US { extra_loss } else { 0.0 };
             simulation.run_until(until_us);
-            officers.advance(&mut simulation).expect("the drawn changes are valid");
-            repeat_confirmed_row(&mut simulation);
+            officers.advance(simulation).expect("the drawn changes are valid");
+            repeat_confirmed_row(simulation);
             if let Some(statement) = self.statement.filter(|_| until_us == disks::RESUME_US) {
-                disks::state_resume_height(&mut simulation, statement);
+                disks::state_resume_height(simulation, statement);
             }
         }
-        let recovery_failure = self.has_disk_faults_only.then(|| disks::check_recovery(&simulation));
-        if !self.has_disk_faults_only {
-            check_final_state(&mut simulation, &officers);
-        }
+        officers
+    }
+
+    fn play_phases(&self) -> Result<(Run, Vec<String>), SetupError> {
+        let scenario = &self.scenario;
+        let mut simulation = Simulation::new(scenario, &self.settings)?;
+        let recovery_failure = match &self.criterion {
+            Criterion::Completion => {
+                let officers = self.play_workload(&mut simulation);
+                check_final_state(&mut simulation, &officers);
+                None
+            }
+            Criterion::Recovery => {
+                self.play_workload(&mut simulation);
+                Some(disks::check_recovery(&simulation))
+            }
+            Criterion::Deadlines(plan) => Some(rings::play_case(self, plan, &mut simulation).err()),
+        };
         let node_summaries: Vec<_> =
             (0..scenario.node_count as NodeIndex).map(|node| describe_node(&simulation, node)).collect();
         let run = simulation.finish();

@@ -30,6 +30,11 @@ fn no_number_of_lost_or_old_disks_forks_the_ledger() {
 }
 
 #[test]
+fn small_rings_with_dead_links_and_waves_recover_in_time_even_if_they_fall_idle() {
+    check_seeds(Size::Rings, 0..100);
+}
+
+#[test]
 fn large_cluster_survives_random_faults() {
     check_seeds(Size::Large, [0]);
 }

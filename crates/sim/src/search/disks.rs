@@ -11,8 +11,8 @@ use slotledger_scenario::{
     Fault, FaultKind, FaultNodes, LoadPhase, SECOND_US, Scenario, Skew, create_catalog, generate_workload,
 };
 
-use super::Case;
 use super::draws::{draw_medium, draw_subset};
+use super::{Case, Criterion};
 use crate::officers::Change;
 use crate::{RecordFault, Settings, Simulation};
 
@@ -79,7 +79,7 @@ pub fn draw_case(seed: u64, rng: &mut impl Rng) -> Case {
         clock_errors: Vec::new(),
         record_faults,
         statement: *statements.choose(rng).expect("statements is not empty"),
-        has_disk_faults_only: true,
+        criterion: Criterion::Recovery,
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod faults;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
@@ -90,6 +90,8 @@ pub struct Simulation<'a> {
     pub(crate) frames: Vec<FrameRow>,
     /// The probability of dropping a frame that the channel delivered. The fault search raises it for a while.
     pub(crate) extra_loss: f64,
+    /// The senders and receivers between which every frame is dropped.
+    dead_links: BTreeSet<(NodeIndex, NodeIndex)>,
 }
 
 impl<'a> Simulation<'a> {
@@ -153,7 +155,16 @@ impl<'a> Simulation<'a> {
             .collect();
         store_history(&mut world, &mut hosts, generate_block)?;
         hosts.iter_mut().for_each(|host| host.boot(&mut world));
-        Ok(Self { scenario, settings: *settings, world, hosts, faults, frames: Vec::new(), extra_loss: 0.0 })
+        Ok(Self {
+            scenario,
+            settings: *settings,
+            world,
+            hosts,
+            faults,
+            frames: Vec::new(),
+            extra_loss: 0.0,
+            dead_links: BTreeSet::new(),
+        })
     }
 
     /// Advances channel time to `until_us`, or to the first violation.
@@ -242,6 +253,11 @@ impl<'a> Simulation<'a> {
         self.hosts[usize::from(node)].is_deaf = is_deaf;
     }
 
+    /// Drops every later frame between `first_node` and `second_node`. Their frames still collide with others there.
+    pub fn cut_link(&mut self, first_node: NodeIndex, second_node: NodeIndex) {
+        self.dead_links.extend([(first_node, second_node), (second_node, first_node)]);
+    }
+
     /// Sets the wall clock of `node` ahead of the true time by `error_days`.
     pub fn set_clock_error(&mut self, node: NodeIndex, error_days: i64) {
         self.set_clock_error_ms(node, error_days * 86_400_000);
@@ -271,6 +287,9 @@ impl<'a> Simulation<'a> {
     }
 
     fn handle_delivery(&mut self, mut delivery: Delivery) {
+        delivery
+            .receptions
+            .retain(|reception| !self.dead_links.contains(&(delivery.record.sender, reception.receiver)));
         if self.extra_loss > 0.0 {
             delivery.receptions.retain(|_| !self.world.rng.random_bool(self.extra_loss));
         }
