@@ -175,19 +175,35 @@ pub(crate) fn describe_local_cause(status: &Status, height: u64) -> Option<Strin
     })
 }
 
-/// Returns which depots the node must hear before it votes in a stall (rule R6), if any.
+/// Returns which depots the node must hear before it votes in a stall (rule R6), if any. Signatures arrive over several
+/// hops, so a depot that is not heard may well be running while those of the heard ones are still missing.
 fn describe_awaited_depots(status: &NodeStatus) -> Option<String> {
     let depots = &status.core.awaited_depots;
-    let indexes = Vec::from_iter(depots.iter().take(MAX_NAMED_DEPOTS).map(NodeIndex::to_string)).join(",");
-    (!depots.is_empty()).then(|| {
+    let running_depots = Vec::from_iter(depots.iter().copied().filter(|it| status.core.heard_nodes.contains(it)));
+    let advice = if depots.is_empty() {
+        return None;
+    } else if running_depots.is_empty() && status.core.heard_nodes.len() > 1 {
+        let indexes = Vec::from_iter(depots.iter().take(MAX_NAMED_DEPOTS).map(NodeIndex::to_string)).join(",");
         format!(
-            "This node's data may be older than the ledger, so it does not vote until every depot has signed that it \
-             has no block after height {}. It waits for: {}. Start those depots with this release. If that is impossible and \
-             they have no later block, restart this node with --absent {indexes}.",
-            status.height,
+            "It waits for: {}. Start those depots with this release. If that is impossible and they have no later block, \
+             restart this node with --absent {indexes}.",
             list_names(status, depots)
         )
-    })
+    } else if running_depots.is_empty() {
+        "It hears no other depot yet. Start the others with this release, or check this node's antenna.".into()
+    } else {
+        format!(
+            "It is still collecting {} signatures, which takes a few minutes. Declare no depot absent yet. Running, but \
+             without a signature so far: {}.",
+            depots.len(),
+            list_names(status, &running_depots)
+        )
+    };
+    Some(format!(
+        "This node's data may be older than the ledger, so it does not vote until every depot has signed that it has no \
+         block after height {}. {advice}",
+        status.height
+    ))
 }
 
 fn summarize_state(state: State, status: &NodeStatus) -> String {

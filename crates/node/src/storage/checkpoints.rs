@@ -1,4 +1,5 @@
 //! The checkpoint files: the state streams that the node serves. After a gap, one of them is also the base of the state.
+//! That one has the second name `state.base`, so that every checkpoint file may be deleted.
 //!
 //! A file has the stream, a descriptor, the descriptor's 16-bit length and a CRC-32.
 
@@ -15,11 +16,13 @@ use slotledger_ledger::{Ledger, StateDownload, upgrade_state_stream};
 use slotledger_replica::Store;
 
 use super::error::{StorageError, StorageFault, run_in_directory};
-use super::files::{ignore_not_found, replace_file};
+use super::files::{ignore_not_found, replace_file, sync_directory};
 use super::reader::Reader;
 use super::rows::strip_checksum;
 
 const FILE_PREFIX: &str = "checkpoint-";
+/// A hard link to the checkpoint at the end of the last gap.
+const BASE_FILE: &str = "state.base";
 /// A file of version 1 has an earlier code of the stream, and is converted when it is opened.
 const FORMAT_VERSION: u8 = 2;
 
@@ -43,6 +46,11 @@ impl Checkpoints {
         let database_height = reader.get_height()?;
         let mut upgraded_streams = Vec::new();
         run_in_directory(directory, || {
+            if let Some(path) = base_height.map(|height| directory.join(get_file_name(height)))
+                && !path.exists()
+            {
+                ignore_not_found(fs::hard_link(directory.join(BASE_FILE), path))?;
+            }
             for file in fs::read_dir(directory)? {
                 let (path, name) = file.map(|file| (file.path(), file.file_name()))?;
                 let Some(suffix) = name.to_str().and_then(|name| name.strip_prefix(FILE_PREFIX)) else { continue };
@@ -64,6 +72,11 @@ impl Checkpoints {
         for (checkpoint, stream) in upgraded_streams {
             write_file(directory, checkpoint.height(), |output| output.write_all(&stream).map(|()| checkpoint))?;
             by_height.insert(checkpoint.height(), checkpoint);
+        }
+        match base_height {
+            Some(height) if by_height.contains_key(&height) => link_base(directory, height),
+            Some(_) => {}
+            None => remove_file(&directory.join(BASE_FILE)),
         }
         Ok(Self { directory: directory.into(), index: Mutex::new(Index { by_height, base_height }) })
     }
@@ -102,6 +115,7 @@ impl Checkpoints {
     /// Records that the gap which ends at `height` is durable.
     pub fn set_base_height(&self, height: u64) {
         self.index.lock().base_height = Some(height);
+        link_base(&self.directory, height);
     }
 
     fn prune_files(&self) {
@@ -149,6 +163,16 @@ impl Checkpoints {
 
     fn get_path(&self, height: u64) -> PathBuf {
         self.directory.join(get_file_name(height))
+    }
+}
+
+/// Makes [`BASE_FILE`] a link to the checkpoint at `height`. After a failure, the next start tries again.
+fn link_base(directory: &Path, height: u64) {
+    let base_path = directory.join(BASE_FILE);
+    remove_file(&base_path);
+    let result = fs::hard_link(directory.join(get_file_name(height)), base_path);
+    if let Err(error) = result.and_then(|()| sync_directory(directory)) {
+        tracing::warn!(height, %error, "cannot link {BASE_FILE} to the checkpoint at the end of the gap");
     }
 }
 
