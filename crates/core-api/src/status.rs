@@ -78,7 +78,7 @@ pub struct Status {
     pub step: Option<StepKind>,
     /// The nodes whose vote in the current phase this node has heard, directly or in an aggregate; not all are verified.
     pub voters: NodeSet,
-    /// The nodes heard during the last two rotations, this one included.
+    /// The nodes heard during the last two rotations, this one included, and those out of range that have just voted.
     pub heard_nodes: NodeSet,
     /// While a wave is joining, the members and joining depots that could vote at once, this one included.
     pub ready_depots: NodeSet,

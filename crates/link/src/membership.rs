@@ -1,11 +1,13 @@
 //! The part of the committee that the link layer counts with.
 
-use slotledger_crypto::NodeSet;
+use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_ledger::Committee;
 
 use crate::time::{SECOND_US, SLOT_US};
 
 const MIN_RECENT_US: i64 = 3 * SECOND_US;
+/// In a ring of any size, the symbols of this many relays seldom suffice to decode a plan.
+const MIN_GATEWAY_LIMIT: usize = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Membership {
@@ -26,6 +28,18 @@ impl Membership {
             max_faulty: committee.max_faulty().max(1),
             recent_us: MIN_RECENT_US.max(committee.node_count() as i64 * SLOT_US),
         }
+    }
+
+    /// Returns the membership in which the joining depots other than `own_index` count as members (rule W4).
+    pub fn include_wave(self, own_index: NodeIndex) -> Self {
+        let members = self.members.union(&self.joining_depots);
+        let max_faulty = ((members.len() - 1) / 3).max(1);
+        Self { members, joining_depots: NodeSet::from_iter([own_index]), max_faulty, ..self }
+    }
+
+    /// Returns the most well-connected members that a node can hear and still need a backbone (rule T10).
+    pub fn get_max_gateway_count(&self) -> usize {
+        (self.max_faulty / 4).max(MIN_GATEWAY_LIMIT)
     }
 
     pub fn is_majority(&self, member_count: usize) -> bool {

@@ -25,6 +25,8 @@ use crate::wire::{Grants, Plan, Progress, Section, ShortTime, VOTE_BYTES, Votes,
 
 /// The time that the last plan of a term needs.
 const RELEASE_SLOTS: Slot = 8;
+/// For this long after a rotation commits, nodes may still use or accept the previous link key (rule K2).
+const ROTATION_REPAIR_SLOTS: Slot = 100;
 /// The size of the proposal from whose transfer the leader estimates how many bytes fit in the lease.
 const SAMPLE_PROPOSAL_BYTES: usize = 2500;
 /// The share of the voters that may learn of a poll only from the fragments, and so may miss their windows. The second
@@ -213,7 +215,9 @@ impl Leader {
         }
         // Once a quorum has voted on a later block, the nodes without the rotation can no longer read the plans.
         let has_later_block = context.ballot.is_some_and(|ballot| ballot.get_new_block().is_some());
-        if context.is_rotation_committed() && !has_later_block && !self.is_polling && self.pass_count == 0 {
+        let is_switching =
+            context.is_rotation_committed() && context.leadership.commit_age_slots() < ROTATION_REPAIR_SLOTS;
+        if is_switching && !has_later_block && !self.is_polling && self.pass_count == 0 {
             self.add_rotation_repair(context, &mut planner);
         } else if !is_renewal_due
             && (self.is_polling || may_serve && (self.pass_count == 0 || self.is_service_deferred))
@@ -290,7 +294,7 @@ impl Leader {
     /// Asks for statuses a few times. Nodes that need nothing stay silent, so this takes little airtime (rule E4).
     fn add_idle_wait(&mut self, context: &Context, planner: &mut Planner) {
         self.pass_count = 0;
-        self.collector.finish_round();
+        self.collector.finish_idle_round(context.chain.height());
         (self.proposal_slot, self.round_slots) = (None, 0);
         self.idle_start = context.start;
         // The plan repeats the certificate, which a node cannot verify if it has missed the proposal.

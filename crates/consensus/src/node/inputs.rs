@@ -93,7 +93,7 @@ impl Core for Node {
             Computed::EarlyCertificate(result) => {
                 result.into_iter().for_each(|(ballot, votes)| self.commit_early(&ballot, votes))
             }
-            Computed::Sum(plan_start, summation) => self.apply_sum(plan_start, &summation),
+            Computed::Sum(plan_id, summation) => self.apply_sum(plan_id, &summation),
             Computed::Download(downloader, outcome) => self.apply_download(downloader, *outcome),
             Computed::Segment(segment) => self.apply_segment(*segment),
             Computed::Proof(proof) => self.apply_proof(proof),

@@ -21,7 +21,7 @@ use crate::outbox::Outbox;
 use crate::voting::ballot::{Ballot, ProposalError};
 use crate::voting::height_proofs::HeightStatement;
 use crate::voting::tally::Summation;
-use crate::wire::{Bid, Draw, Plan, SignedNeighborList};
+use crate::wire::{Bid, Draw, ObjectId, Plan, SignedNeighborList};
 
 /// The result of a background job. `None` stands for an invalid signature.
 pub enum Computed {
@@ -36,7 +36,7 @@ pub enum Computed {
     /// A term in which an honest node has voted.
     Support(Option<Support>),
     /// The votes of the plan with this start.
-    Sum(GridTime, Summation),
+    Sum(ObjectId, Summation),
     Segment(Box<VerifiedSegment>),
     Proof(VerifiedProof),
     Download(Box<Downloader>, Box<SegmentOutcome>),

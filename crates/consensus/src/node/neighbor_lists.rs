@@ -17,7 +17,10 @@ impl Node {
     /// Signs a list in `slot` if this node is shadowed, or revokes its list if it no longer is.
     pub(super) fn renew_neighbor_list(&mut self, slot: Slot) {
         let (node, ledger, peers) = (self.signer.index, self.chain.ledger(), &mut self.grid.peers);
-        peers.neighbor_lists_mut().remove_expired(ledger.committee().members(), slot, &self.timing);
+        // A laggard needs a backbone to get the block that has made it a member.
+        let (committee, depots) = (self.link.committee(), self.link.followed_depots());
+        let may_be_member = depots.contains(node) && self.signer.has_key_in(committee);
+        peers.neighbor_lists_mut().remove_expired(depots, slot, &self.timing);
         let mut links = if self.link.follows_sources() { self.link.list_links(self.now) } else { Vec::new() };
         links.retain(|link| !peers.suspects().contains(link.node));
         let list = create_neighbor_list(node, slot, links, self.timing.get_owner_body_bytes());
@@ -27,7 +30,7 @@ impl Node {
             Some(start) => slot >= start + self.timing.get_offline_slots() / 2,
             None => peers.neighbor_lists().find_list(node).is_some(),
         };
-        if is_due && peers.neighbor_lists().is_renewal_due(node, slot, &self.timing) && self.is_member() {
+        if is_due && peers.neighbor_lists().is_renewal_due(node, slot, &self.timing) && may_be_member {
             let signature = self.signer.sign(&get_neighbor_list_message(&ledger.chain_id(), &list));
             self.grid.peers.neighbor_lists_mut().insert_list(SignedNeighborList { list, signature });
         }

@@ -114,6 +114,16 @@ impl NeighborLists {
         let is_due = |last_slot| slot > last_slot + timing.node_count() as Slot && rng.random_bool(REPETITION_SHARE);
         entry.repetition_slot.is_none_or(is_due).then_some(entry.signed)
     }
+
+    /// Returns a list that names `gateway`, and that nobody has passed on although the gateways have had several windows.
+    pub fn find_overdue_list(&self, gateway: NodeIndex, slot: Slot, timing: &Timing) -> Option<SignedNeighborList> {
+        let get_due_slot = |entry: &&Entry| match entry.repetition_slot {
+            Some(last_slot) => last_slot + timing.get_offline_slots(),
+            None => entry.signed.list.slot + 3 * timing.node_count() as Slot,
+        };
+        let entries = self.0.values().filter(|entry| entry.signed.list.get_gateways().contains(gateway));
+        entries.min_by_key(get_due_slot).filter(|entry| slot > get_due_slot(entry)).map(|entry| entry.signed)
+    }
 }
 
 fn is_current(list: &NeighborList, slot: Slot, timing: &Timing) -> bool {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use slotledger_crypto::{Aggregate, Digest, NodeIndex, NodeSet, Scheme};
-use slotledger_ledger::{BlockError, Certificate, Ledger, get_chained_finalize_message, get_finalize_message};
+use slotledger_ledger::{Block, BlockError, Certificate, Ledger, get_chained_finalize_message, get_finalize_message};
 use slotledger_voting::Round;
 
 use super::block_size::{BlockCapacity, MAX_BLOCK_BYTES, count_entry_bytes};
@@ -111,14 +111,18 @@ fn get_commit_message(ledger: &Ledger, round: Round, commitment: Option<&Digest>
     }
 }
 
-/// Checks the batch signatures of `candidate`, and returns the depots whose batches have none.
+/// Checks the batch signatures of `block`, a child of `parent`, and returns the depots whose batches have none.
 fn verify_batches(
     scheme: &Scheme,
-    candidate: &Candidate,
+    parent: &Ledger,
+    block: &Block,
     signatures: Option<Votes>,
     get_scope: impl Fn(NodeIndex) -> BatchScope,
 ) -> Result<NodeSet, ProposalError> {
-    let Candidate { parent, block, .. } = candidate;
+    let members = parent.committee().members();
+    if let Some(batch) = block.batches.iter().find(|batch| !members.contains(batch.depot)) {
+        return Err(BlockError::NotMember(batch.depot).into());
+    }
     let depots: NodeSet = block.batches.iter().map(|batch| batch.depot).collect();
     let Some(Votes(Aggregate { signers, signature })) = signatures else { return Ok(depots) };
     let messages: Vec<_> = (block.batches.iter().filter(|batch| signers.contains(batch.depot)))
@@ -148,7 +152,7 @@ impl AttestedBlock {
             Origin::Legacy { round, needs_owners, signatures } => {
                 // These votes cover neither the required depots nor a lease.
                 let required = match needs_owners {
-                    true => verify_batches(scheme, &self.candidate, signatures, |_| BatchScope::Legacy)?,
+                    true => verify_batches(scheme, parent, block, signatures, |_| BatchScope::Legacy)?,
                     false => NodeSet::new(),
                 };
                 if (required, Lease::default()) != (self.attestation.required, self.attestation.lease) {
@@ -159,7 +163,7 @@ impl AttestedBlock {
         };
         let (confirmations, scope) = (self.attestation.confirmations, BatchScope::Parent(parent.block_hash()));
         let is_valid = verify_quorum(scheme, parent, &message, &self.attestation.votes)
-            && verify_batches(scheme, &self.candidate, confirmations, |_| scope).is_ok();
+            && verify_batches(scheme, parent, block, confirmations, |_| scope).is_ok();
         is_valid.then_some(self).ok_or(ProposalError::Attestation)
     }
 
@@ -184,24 +188,23 @@ fn find_attested_block(
         })
 }
 
-fn execute_rows(view: &ChainView, parent: &Ledger, rows: &Rows) -> Result<Arc<Candidate>, ProposalError> {
+fn decode_rows(view: &ChainView, parent: &Ledger, rows: &Rows) -> Result<Block, ProposalError> {
     let height = parent.height() + 1;
     let block = rows.decode_block(height, view.get_model(height).ok_or(ProposalError::UnknownBase)?);
-    let block = block.filter(|block| count_entry_bytes(block) <= MAX_BLOCK_BYTES);
-    Ok(Candidate::execute(parent, block.ok_or(ProposalError::MalformedRows)?)?)
+    block.filter(|block| count_entry_bytes(block) <= MAX_BLOCK_BYTES).ok_or(ProposalError::MalformedRows)
 }
 
-/// Returns the block of `body` with its required depots.
+/// Returns the block of `body` with its required depots. It is executed only if its signatures are valid.
 fn execute_body(
     view: &ChainView,
     scheme: &Scheme,
     parent: &Ledger,
     body: &Body,
 ) -> Result<(Arc<Candidate>, NodeSet), ProposalError> {
-    let candidate = execute_rows(view, parent, &body.rows)?;
+    let block = decode_rows(view, parent, &body.rows)?;
     let get_scope = |depot| BatchScope::new(parent, body.bound_signers.contains(depot));
-    let required = verify_batches(scheme, &candidate, body.signatures, get_scope)?;
-    Ok((candidate, required))
+    let required = verify_batches(scheme, parent, &block, body.signatures, get_scope)?;
+    Ok((Candidate::execute(parent, block)?, required))
 }
 
 impl Ballot {

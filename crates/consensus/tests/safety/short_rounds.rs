@@ -173,6 +173,47 @@ fn a_signed_plan_replaces_a_forged_continuation() {
     assert!(deliver_signed_plan_after_poll(true));
 }
 
+#[test]
+fn a_sum_for_a_forged_continuation_does_not_apply_to_the_signed_plan_with_the_same_start() {
+    let mut script = Script::new();
+    let lease = script.ensure_lease();
+    let object = encode(&Proposal { height: 2, lease: Lease { end: lease.end - 1, ..lease }, motion: Motion::Renew });
+    let id = compute_object_id(&object);
+    let sections = vec![Section::Inline(InlineProposal::new(&object, 40, None)), Section::Continuable];
+    script.run_plan(Plan { proposal: Some(id), relays: vec![2, TARGET], sections, ..Plan::default() });
+    let create_sections = |pause_ms| {
+        let reporters = NodeSet::new();
+        vec![
+            Section::Pause(pause_ms),
+            Section::Votes { voters: [3].into_iter().collect(), uses_owner_windows: false },
+            Section::Pause(200),
+            Section::Reports { reporters, aggregate_count: 4, spacing_ms: 100, summary_count: 0, summary_bytes: 0 },
+        ]
+    };
+    let start_sum = |script: &mut Script, sender, frame: Frame| {
+        script.host.holds_results = true;
+        script.host.deliver_in_window(sender, &frame);
+        script.host.holds_results = false;
+    };
+    let forged = send_continuation(&mut script, 1, create_sections(0)).unwrap();
+    let votes = script.sign_aggregate(&PEERS, b"forged");
+    start_sum(&mut script, 2, Frame::Aggregate(id[0], votes));
+    assert!(!script.host.held_results.is_empty());
+
+    let plan = Plan { is_continuation: false, sections: create_sections(1500), ..forged };
+    let start = plan.start.expand_near(script.host.get_time());
+    let signature = script.sign_message(LEADER, &get_plan_message(&script.get_ledger().chain_id(), &plan, start));
+    script.send_object(ObjectKind::Plan, &encode(&SignedPlan { plan: plan.clone(), signature }));
+    assert_eq!(script.host.node.schedule().unwrap().plan, plan);
+    let signature = script.sign_message(3, &script.host.node.ballot().unwrap().message.clone());
+    start_sum(&mut script, 3, Frame::Vote(Report::default(), signature));
+    for result in std::mem::take(&mut script.host.held_results) {
+        script.host.node.handle_computed(script.host.now_us, result);
+    }
+    script.finish_plan();
+    assert!(script.host.frames.iter().any(|frame| matches!(frame, Frame::Aggregate(_, it) if it.signers.contains(3))));
+}
+
 /// Runs a plan with contention windows and grants for `depots`. Returns the target's chunks.
 fn collect_chunks(script: &mut Script, depots: NodeSet) -> Vec<Vec<u8>> {
     let parent = get_hash_prefix(&script.get_ledger().block_hash());

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex};
+use slotledger_crypto::{MAX_NODE_COUNT, NodeIndex, NodeSet};
 
 use super::{Attestation, Setting};
 use crate::membership::Membership;
 use crate::time::{LocalTime, SECOND_US};
 
-/// One member alone never moves a node to another setting.
+/// One member alone moves a node to another setting only if it is that node's only gateway.
 const MIN_ATTESTER_COUNT: usize = 2;
 /// A member that attests no later epoch *objects* for this many times `Membership::recent_us` after it was heard.
 const OBJECTION_PERIODS: i64 = 4;
@@ -30,6 +30,15 @@ struct Support {
     recent_count: usize,
     /// Those of them that were heard within `USAGE_WINDOW_US`.
     user_count: usize,
+}
+
+/// What the node knows beside its peers' attestations.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Evidence {
+    /// Whether the node has a later committee than that of its ledger (rule K8).
+    pub has_later_committee: bool,
+    /// If the node is remote, the remote members that it hears. They miss the same rotations as the node itself.
+    pub remote_peers: Option<NodeSet>,
 }
 
 pub struct Election {
@@ -93,6 +102,25 @@ impl PeerTable {
         (laggard_count > membership.max_faulty && 2 * laggard_count >= recent_count).then_some(ring_size)
     }
 
+    /// Returns the setting that all gateways of a remote node attest and use, if they agree. A gateway is a member that
+    /// was heard lately, unless it is one of `remote_peers` and attests no later epoch than `own`.
+    fn find_gateway_setting(
+        &self,
+        now: LocalTime,
+        membership: &Membership,
+        own: Attestation,
+        remote_peers: NodeSet,
+    ) -> Option<Setting> {
+        let mut settings = membership.members.iter().filter_map(|member| {
+            let Peer { attestation, usage } = *self.get_peer(member);
+            let (used, _) = usage.filter(|(_, time)| now - *time < OBJECTION_PERIODS * membership.recent_us)?;
+            let is_later = attestation.is_some_and(|it| it.epoch > own.epoch && it.setting == used);
+            (is_later || !remote_peers.contains(member)).then_some(is_later.then_some(used))
+        });
+        let setting = settings.next()??;
+        settings.all(|other| other == Some(setting)).then_some(setting)
+    }
+
     /// Runs the election for a node whose ledger prescribes `own` and that uses `current`.
     pub fn elect_setting(
         &self,
@@ -100,6 +128,7 @@ impl PeerTable {
         membership: &Membership,
         own: Attestation,
         current: Setting,
+        evidence: Evidence,
     ) -> Election {
         let mut supports = BTreeMap::from([own.setting, current].map(|setting| (setting, Support::default())));
         let (mut objector_count, mut active_objector_count, mut earlier_settings) = (0, 0, Vec::new());
@@ -126,9 +155,14 @@ impl PeerTable {
         // Objections are stale if hardly any objector is still heard.
         let is_refuted = objector_count > membership.max_faulty && (active_objector_count > membership.max_faulty / 16);
         let is_proven = |setting: &Setting| supports[setting].attester_count > membership.max_faulty;
+        let gateway_setting = (evidence.remote_peers)
+            .and_then(|remote_peers| self.find_gateway_setting(now, membership, own, remote_peers));
+        // The users of the ledger's setting may be many, but none of them has the blocks that the node lacks.
+        let is_own_outdated = evidence.has_later_committee && supports.keys().any(is_proven);
         let is_eligible = |setting: &Setting| match *setting {
+            _ if let Some(gateway_setting) = gateway_setting => *setting == gateway_setting,
             _ if is_proven(setting) => true,
-            _ if *setting == own.setting => !is_proven(&current),
+            _ if *setting == own.setting => !is_proven(&current) && !is_own_outdated,
             _ => !is_refuted && (*setting == current || supports[setting].attester_count >= MIN_ATTESTER_COUNT),
         };
         let get_rank =

@@ -4,7 +4,7 @@ mod election;
 mod keyring;
 
 use rand::Rng;
-use slotledger_crypto::{LinkKey, NodeIndex, SecretKey};
+use slotledger_crypto::{LinkKey, NodeIndex, NodeSet, SecretKey};
 use slotledger_ledger::{Committee, Ledger};
 
 use crate::cipher::{Cipher, KeyId};
@@ -12,7 +12,7 @@ use crate::control_frame::KeyGrant;
 use crate::membership::Membership;
 use crate::setting::{Attestation, Setting};
 use crate::time::{LocalTime, SECOND_US};
-use election::{Election, PeerTable};
+use election::{Election, Evidence, PeerTable};
 use keyring::Keyring;
 
 /// After it commits a rotation, a node keeps its setting for this long, so that its peers learn of the commit. It
@@ -31,10 +31,12 @@ struct Transition {
 }
 
 pub struct LinkKeys {
+    own_index: NodeIndex,
     keyring: Keyring,
     peers: PeerTable,
     membership: Membership,
     attestation: Attestation,
+    evidence: Evidence,
     transition: Option<Transition>,
     election: Election,
     next_election_time: LocalTime,
@@ -59,8 +61,10 @@ impl LinkKeys {
         let setting = Setting { key_id, ring_size: ledger.committee().node_count() as u16 };
         let (peers, membership, attestation) =
             (PeerTable::new(), Membership::new(ledger.committee()), Attestation { epoch, setting });
-        let election = peers.elect_setting(now, &membership, attestation, setting);
+        let election = peers.elect_setting(now, &membership, attestation, setting, Evidence::default());
         Self {
+            own_index,
+            evidence: Evidence::default(),
             keyring,
             peers,
             membership,
@@ -125,6 +129,11 @@ impl LinkKeys {
         self.membership = membership;
     }
 
+    /// Records whether the membership is that of a later committee than the ledger's (K8).
+    pub fn set_has_later_committee(&mut self, has_later_committee: bool) {
+        self.evidence.has_later_committee = has_later_committee;
+    }
+
     pub fn review_setting(&mut self, now: LocalTime) {
         self.run_election(now, self.setting());
     }
@@ -146,7 +155,11 @@ impl LinkKeys {
         }
     }
 
-    pub fn advance(&mut self, now: LocalTime) {
+    /// `find_remote_peers` returns the value of [`Evidence::remote_peers`].
+    pub fn advance(&mut self, now: LocalTime, find_remote_peers: impl FnOnce() -> Option<NodeSet>) {
+        if now >= self.next_election_time {
+            self.evidence.remote_peers = if self.is_settled() { None } else { find_remote_peers() };
+        }
         if let Some(transition) =
             self.transition.as_mut().filter(|transition| !transition.has_switched && now >= transition.switch_time)
         {
@@ -243,7 +256,7 @@ impl LinkKeys {
     fn run_election(&mut self, now: LocalTime, current: Setting) {
         let previous_setting = self.setting();
         self.next_election_time = now + ELECTION_INTERVAL_US;
-        self.election = self.peers.elect_setting(now, &self.membership, self.attestation, current);
+        self.election = self.peers.elect_setting(now, &self.membership, self.attestation, current, self.evidence);
         if let Some(transition) = self.transition.as_mut().filter(|transition| !transition.has_switched) {
             if self.election.has_more_users {
                 transition.has_switched = true;
@@ -273,6 +286,8 @@ impl LinkKeys {
     /// In two rings, most owner frames collide and no plan suits both, so the node could not pass on its block.
     fn update_fallback_ring(&mut self, now: LocalTime) {
         let lagging_ring_size = self.peers.find_lagging_ring(now, &self.membership, self.attestation);
+        // Without a slot, the node could pass on nothing.
+        let lagging_ring_size = lagging_ring_size.filter(|&ring_size| self.own_index < ring_size);
         self.lag_start = lagging_ring_size.and(self.lag_start.or(Some(now)));
         let is_due =
             self.lag_start.is_some_and(|start| now - start >= RING_FALLBACK_PERIODS * self.membership.recent_us);

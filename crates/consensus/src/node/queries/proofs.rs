@@ -38,10 +38,13 @@ impl Node {
             true => 2 * self.timing.get_offline_slots(),
             false => self.timing.get_entry_timeout_slots() / 2,
         };
+        // An installed committee verifies the plans without a proof, until the members switch to a later link key.
+        let reads_plans =
+            self.schedule().is_some() && !self.has_missed_plans() && !self.link.is_other_setting_claimed(self.now);
         self.get_claimed_rotation() > self.get_proven_height()
             && self.count_slots_since(progress_time) > timeout_slots
             && self.state_sync.get_request(self.now).is_none()
-            && (!self.committee_trust.is_installed || self.schedule().is_none() || self.has_missed_plans())
+            && !(self.committee_trust.is_installed && reads_plans)
     }
 
     /// Returns whether the wait for a proof has ended, and the node hears enough members that a quorum may form.

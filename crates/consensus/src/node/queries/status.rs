@@ -2,7 +2,7 @@
 
 use slotledger_core_api::{LocalFault, State, Status, StepKind, SubmitError};
 use slotledger_crypto::NodeSet;
-use slotledger_link::LocalTime;
+use slotledger_link::{GridTime, LocalTime};
 
 use crate::node::state::Node;
 use crate::peers::{Peer, WEAK_LINK_QUALITY};
@@ -71,6 +71,16 @@ impl Node {
         };
         let members = self.chain.ledger().committee().members();
         members.iter().filter(|&node| node == self.signer.index || is_heard(&self.grid.peers[node])).collect()
+    }
+
+    /// Returns the members beyond this node's range whose votes are in the latest certificate, while the ledger runs.
+    fn list_relayed_voters(&self, now: LocalTime) -> NodeSet {
+        let (peers, members) = (&self.grid.peers, self.chain.ledger().committee().members());
+        peers.filter_nodes(if self.is_stalled(now) { NodeSet::new() } else { members }, |peer| {
+            let vote_slot = peer.reputation.vote_slot();
+            peer.link.heard_slot().unwrap_or(0) + self.timing.get_offline_slots() < vote_slot
+                && peers.rounds().count_rounds_since(GridTime::of_slot(vote_slot + 1)) <= 1
+        })
     }
 
     /// Refuses entries that could not go on air for an unknown time. A node that has missed a few blocks refuses none.
@@ -166,7 +176,7 @@ impl Node {
                 .or(self.health.leader()),
             step,
             voters: plan.map(|plan| plan.get_heard_voters()).unwrap_or_default(),
-            heard_nodes: self.get_heard_nodes(now),
+            heard_nodes: self.get_heard_nodes(now).union(&self.list_relayed_voters(now)),
             ready_depots: self.list_ready_depots(now),
             lacks_trusted_committee: self.committee_trust.is_awaited(),
             commit_age_us: now - self.health.commit_time(),

@@ -6,7 +6,7 @@ use slotledger_consensus::Node;
 use slotledger_consensus::leader::{Context, LeaderPolicy};
 use slotledger_consensus::timing::{SLOT_US, Slot};
 use slotledger_consensus::wire::{Frame, Motion, Proposal};
-use slotledger_core_api::{BlockStore, Checkpoint, Core, Event, Options, Output, Setup, Write, WriteId};
+use slotledger_core_api::{BlockStore, Checkpoint, Core, Event, JobResult, Options, Output, Setup, Write, WriteId};
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{CertifiedBlock, CommitteeChange, Genesis, Ledger};
 use slotledger_link::{Demand, GridTime, Link, LocalTime, SlotUse};
@@ -75,6 +75,9 @@ pub struct Host {
     pub options: Options,
     /// While this is set, no write reaches the disk.
     pub is_disk_paused: bool,
+    /// While this is set, the results of new jobs go to `held_results`.
+    pub holds_results: bool,
+    pub held_results: Vec<JobResult>,
     /// The frames that the target has transmitted.
     pub frames: Vec<Frame>,
     pub events: Vec<Event>,
@@ -145,6 +148,8 @@ impl Host {
             disk,
             options: Options::default(),
             is_disk_paused: false,
+            holds_results: false,
+            held_results: Vec::new(),
             frames: Vec::new(),
             events: Vec::new(),
             genesis,
@@ -260,6 +265,7 @@ impl Host {
                     self.transmissions.push(Transmission { peer_index: None, start_us, payload });
                 }
                 Output::Write { id, write } => self.unsynced_writes.push((id, write)),
+                Output::Compute(job) if self.holds_results => self.held_results.push((job.work)()),
                 Output::Compute(job) => self.node.handle_computed(self.now_us, (job.work)()),
                 Output::Event(event) => self.events.push(event),
             }
