@@ -138,8 +138,12 @@ fn link_keys_that_give_a_depot_another_index_have_another_fingerprint() {
     let ciphertexts = link_keys["rotation"]["ciphertexts"].as_str().unwrap();
     link_keys["rotation"]["ciphertexts"] =
         [&ciphertexts[32..64], &ciphertexts[..32], &ciphertexts[64..]].concat().into();
-    fs::write(path, link_keys.to_string()).unwrap();
+    fs::write(&path, link_keys.to_string()).unwrap();
     let options = "--secret-key depot-0/node.key --medium-address 127.0.0.1:1 --output depot-0";
+    expect_failure(run_command(directory, &format!("{JOIN_COMMAND} {options}")), "envelopes of the link key are false");
+    // Without its prefix, the rotation passes for one of an earlier release, which no recipient can verify.
+    link_keys["rotation"]["recipients_hash"] = "0".repeat(64).into();
+    fs::write(path, link_keys.to_string()).unwrap();
     let result = run_json_command(directory, &format!("{JOIN_COMMAND} {options}"));
     assert_eq!(result["depot"], 1);
     assert_ne!(result["fingerprint"], genesis_result["fingerprint"]);

@@ -38,6 +38,8 @@ fn update_changes_only_what_it_names() {
     assert_eq!(catalog["recipients"][0], json!({"code": "clinic-1", "kind": "other", "is_suspended": true}));
 
     cluster.commit_entry(2, "card", &json!({"kind": "replace_card", "household": "SV-1", "new_card": "SV-2"}));
+    let read_new_card = || cluster.get_client(0).get_household("SV-1".parse().unwrap()).unwrap().replaced_by;
+    crate::fixture::wait_until("the proposer's node has the replacement", read_new_card);
     let household = cluster.apply_and_read("old", "set-household SV-1 0", "/v1/households/SV-2");
     assert_eq!(household["status"], "suspended");
     cluster.write_file("register.csv", "household,size\nSV-1,6\nSV-3,2\n");
@@ -86,6 +88,45 @@ fn depots_are_resumed_together_only_if_the_other_members_make_the_new_quorum() {
     let output = cluster.run_command_line(0, "admin propose resume-depots 4 5 6 --output all.json");
     expect_failure(output, "a commit needs 5 of 7 depots, but only 4 of them take part");
     assert_eq!(cluster.apply_and_read("resume", "resume-depots 5", "/v1/committee")["nodes"][5]["is_member"], true);
+}
+
+#[test]
+fn resumption_that_needs_the_resumed_node_is_refused() {
+    let cluster = TestCluster::start(5);
+    cluster.apply_operation("suspend", "suspend-depots 4");
+    for name in ["sixth", "seventh"] {
+        expect_success(cluster.run_offline(&format!("keygen --output {name}")));
+        cluster.apply_operation(name, &format!("add-depot {name}.pub --link-keys {name}-keys.json"));
+    }
+    crate::fixture::wait_until("a frame of the suspended node", || {
+        let condition = cluster.get_client(0).get_status().unwrap().depots[4].condition;
+        (condition == slotledger_http_api::DepotCondition::EvictedTransmitting).then_some(())
+    });
+    let output = cluster.run_command_line(0, "admin propose resume-depots 4 --output resume.json");
+    expect_failure(output, "a commit needs 5 of 7 depots, but only 4 of them take part");
+}
+
+#[test]
+fn eviction_is_proposed_although_its_further_operation_would_be_dropped() {
+    let cluster = TestCluster::start(5);
+    let propose = |first_change: &[&str]| {
+        let further_change = ["--then", "undo-depots 4 --after-sequence 0"];
+        cluster.run_command(0, &[&["admin", "propose"], first_change, &further_change].concat())
+    };
+    expect_failure(propose(&["set-weight", "4", "2"]), "has changed no household from its entry 1 on");
+    expect_success(propose(&["suspend-depots", "4"]));
+    expect_success(cluster.run_command_line(0, "admin publish proposal.json"));
+}
+
+#[test]
+fn proposal_with_false_envelopes_is_not_published() {
+    let cluster = TestCluster::start(4);
+    expect_success(cluster.run_command_line(0, "admin propose rotate-link-key"));
+    let mut file: Value = std::fs::read_to_string(cluster.get_path("proposal.json")).unwrap().parse().unwrap();
+    let ciphertexts = &mut file["proposals"][0]["operation"]["rotate_link_key"]["rotation"]["ciphertexts"];
+    *ciphertexts = format!("{}{}", &ciphertexts.as_str().unwrap()[..96], "0".repeat(32)).into();
+    cluster.write_file("proposal.json", &file.to_string());
+    expect_failure(cluster.run_command_line(0, "admin publish proposal.json"), "envelopes of the link key are false");
 }
 
 #[test]

@@ -64,14 +64,17 @@ fn wave_enters_once_enough_of_its_nodes_run() {
     assert_eq!(cluster.get_client(0).get_status().unwrap().quorum, 3);
 
     drop(lost_process);
-    let deciding_node = cluster.start_depot(NAMES[2]);
-    for (index, (_, client)) in early_nodes.iter().chain([&deciding_node]).enumerate() {
+    // Seven would be the bare quorum.
+    let seventh_node = cluster.start_depot(NAMES[2]);
+    wait_until("seven depots are ready", || get_wave().filter(|wave| wave.ready_depots.len() == 7));
+    let deciding_node = cluster.start_depot(NAMES[4]);
+    for (index, (_, client)) in early_nodes.iter().chain([&seventh_node, &deciding_node]).enumerate() {
         wait_until_ready(client);
         assert!(commit_entry(client, &format!("first-{index}"), &receipt).is_applied());
     }
     assert_eq!((cluster.get_client(0).get_status().unwrap().quorum, get_wave()), (7, None));
-    let [(late_process, late_client), (_process, client)] = [3, 4].map(|index| cluster.start_depot(NAMES[index]));
-    [&late_client, &client].into_iter().for_each(wait_until_ready);
+    let (late_process, late_client) = cluster.start_depot(NAMES[3]);
+    wait_until_ready(&late_client);
 
     // A wiped node trusts the last committee in which it has taken part.
     let committee_path = cluster.get_path("Ridge/node.committee");

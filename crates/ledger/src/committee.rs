@@ -140,10 +140,12 @@ impl Committee {
     }
 
     /// Returns how many members and joining depots must be ready before the wave enters: the quorum that follows it,
-    /// and a quarter of the faults that it tolerates, so that the next restart of a node stalls nothing.
-    pub fn count_required_ready(&self) -> usize {
+    /// and a quarter of the faults that it tolerates, but at least `min_margin` of them, so that the next restart of a
+    /// node stalls nothing.
+    pub fn count_required_ready(&self, min_margin: usize) -> usize {
         let member_count = self.get_link_depots().len();
-        count_quorum(member_count) + count_max_faulty(member_count) / 4
+        let max_faulty = count_max_faulty(member_count);
+        count_quorum(member_count) + (max_faulty / 4).max(min_margin.min(max_faulty))
     }
 
     /// Returns `depot`'s share of spare airtime relative to other depots, or 0 if it is not a member.

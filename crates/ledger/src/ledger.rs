@@ -6,11 +6,11 @@ use std::{
     sync::{Arc, Mutex, PoisonError},
 };
 
-use slotledger_crypto::{Digest, LinkKeyEnvelope, NodeIndex, Scheme};
+use slotledger_crypto::{Digest, LinkKey, LinkKeyEnvelope, NodeIndex, Scheme, SecretKey};
 
 use crate::{
-    Block, BlockError, BlockSalt, Catalog, Committee, Date, EncodedEntry, Execution, Genesis, Header, Outcome,
-    RULE_VERSION, apply_salt,
+    Block, BlockError, BlockSalt, Catalog, Committee, Date, EncodedEntry, Execution, FalseEnvelopes, Genesis, Header,
+    Outcome, RULE_VERSION, apply_salt,
     execution::BlockResult,
     hash_effects,
     rules::{self, Executor},
@@ -133,6 +133,11 @@ impl Ledger {
         // Every change of membership rotates the key, so the ciphertexts are in the order of the current recipients.
         let member_rank = self.committee().get_link_depots().iter().position(|member| member == depot)?;
         Some((record.height, record.rotation.get_envelope(member_rank)?))
+    }
+
+    /// Opens the latest link key rotation, as [`crate::LinkKeyRotation::open`] does.
+    pub fn open_link_key(&self, secret_key: &SecretKey) -> Option<Result<LinkKey, FalseEnvelopes>> {
+        self.state.link_key.as_ref()?.rotation.open(self.committee(), secret_key)
     }
 
     /// Executes `block` as the next block, without changing the ledger.

@@ -7,7 +7,7 @@ use slotledger_crypto::NodeIndex;
 use crate::{
     Fragment, Ledger,
     admin::{AdminMessage, Bundle, Proposal},
-    state::BundleRecord,
+    state::{BundleRecord, ScheduledBundle},
 };
 
 /// A height and an index in that block.
@@ -16,7 +16,7 @@ pub type EntryTime = (u64, usize);
 /// The operations that one entry has applied or scheduled.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Authorization {
-    /// The operations, without those of a bundle that were dropped at once. It is empty while a bundle waits.
+    /// The operations, without those of a bundle that were dropped at once or with its first. It is empty while a bundle waits.
     pub proposals: Vec<Proposal>,
     /// Whether the entry is about a [`Bundle`].
     pub is_bundle: bool,
@@ -56,6 +56,9 @@ impl OperationLog {
         if let Some((body, BundleRecord { first_nonce, dropped_nonces })) = body.zip(record) {
             proposals = Bundle::from_body(&body).ok()?.to_proposals(first_nonce);
             proposals.retain(|proposal| !dropped_nonces.contains(&proposal.nonce));
+            if ledger.state.get::<ScheduledBundle>(first_nonce).is_some_and(|bundle| bundle.is_dropped) {
+                proposals.truncate(1);
+            }
         }
         Some(Authorization { proposals, is_bundle: true })
     }

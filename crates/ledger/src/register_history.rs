@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, HashMap};
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
 
 use crate::{
-    Authorization, Batch, Block, Card, CardNumber, EncodedEntry, Entry, EntryTime, Genesis, OperationResult,
-    ReplaceCard, Reverse,
+    Authorization, Batch, Block, Card, CardNumber, EncodedEntry, Entry, EntryTime, Genesis, Operation, OperationResult,
+    Proposal, ReplaceCard, Reverse,
     rules::{Executor, create_genesis_state},
     state::{
         CardRecord, ChangeId, DateRecord, Household, NextChangeId, ProvisionalChange, ReplacementOrigin,
@@ -22,6 +22,8 @@ pub struct RegisterEntry {
     pub time: EntryTime,
     /// The depot that submitted it.
     pub depot: NodeIndex,
+    /// Its number at that depot, or 0 for a placeholder.
+    pub sequence: u64,
     /// The entry.
     pub entry: Entry,
     /// For the last fragment of an operation, what it has authorized.
@@ -35,7 +37,7 @@ impl RegisterEntry {
     pub fn create_placeholder(time: EntryTime, depot: NodeIndex) -> Self {
         // No entry has that number, so the reversal is rejected.
         let entry = Entry::Reverse(Reverse { sequence: u64::MAX, reason: None, ignores_later_counts: false });
-        Self { time, depot, entry, authorization: None, target_time: None }
+        Self { time, depot, sequence: 0, entry, authorization: None, target_time: None }
     }
 }
 
@@ -84,6 +86,8 @@ pub struct RegisterHistory {
     changes: Changes,
     /// The number that each reversible entry has among the entries that were executed here.
     sequences: HashMap<EntryTime, u64>,
+    /// By depot, the true numbers of the entries that were executed here. A placeholder has its predecessor's.
+    true_sequences: HashMap<NodeIndex, Vec<u64>>,
 }
 
 #[derive(Default)]
@@ -116,6 +120,7 @@ impl RegisterHistory {
             height: 0,
             changes: Changes::default(),
             sequences: HashMap::new(),
+            true_sequences: HashMap::new(),
         };
         for block_entries in entries.chunk_by(|left, right| left.time.0 == right.time.0) {
             let height = block_entries[0].time.0;
@@ -197,7 +202,11 @@ impl RegisterHistory {
             entries: entries.iter().map(|entry| self.encode_entry(entry)).collect(),
         });
         let block = Block { height, batches: batches.collect() };
-        let (changes, genesis_state) = (&mut self.changes, &self.genesis_state);
+        for entry in &entries {
+            let sequences = self.true_sequences.entry(entry.depot).or_default();
+            sequences.push(sequences.last().map_or(entry.sequence, |&last| last.max(entry.sequence)));
+        }
+        let (changes, genesis_state, true_sequences) = (&mut self.changes, &self.genesis_state, &self.true_sequences);
         let executor = Executor::new(&self.state, self.chain_id, height, &self.scheme);
         let mut known_nonces = Vec::new();
         let result = executor.execute_observed_block(&block, |executor, step_index| {
@@ -250,7 +259,13 @@ impl RegisterHistory {
             }
             // An operation on stock or collections fails here, and one that the ledger rejected is absent.
             let authorization = entries.get(step_index).and_then(|entry| entry.authorization.as_ref());
-            executor.replayed_proposals = authorization.filter(|it| it.is_bundle).map(|it| it.proposals.clone());
+            let list_proposals =
+                |it: &Authorization| Vec::from_iter(it.proposals.iter().map(|it| renumber_cut_off(it, true_sequences)));
+            let has_cut_off = |it: &&Authorization| {
+                it.proposals.iter().any(|it| matches!(it.operation, Operation::UndoEntries { .. }))
+            };
+            executor.replayed_proposals =
+                authorization.filter(|it| it.is_bundle || has_cut_off(it)).map(list_proposals);
             if let Some(proposal) = authorization.and_then(|it| it.proposals.first()) {
                 (executor.globals.next_nonce, executor.has_failed_authorization) = (proposal.nonce, false);
             }
@@ -330,6 +345,16 @@ impl Changes {
             CardState::Held(_) => {}
         }
     }
+}
+
+/// Returns `proposal` with its entry number among the entries with `true_sequences`.
+fn renumber_cut_off(proposal: &Proposal, true_sequences: &HashMap<NodeIndex, Vec<u64>>) -> Proposal {
+    let mut proposal = proposal.clone();
+    if let Operation::UndoEntries { depot, first_sequence } = &mut proposal.operation {
+        let sequences = true_sequences.get(depot).map_or(&[][..], Vec::as_slice);
+        *first_sequence = sequences.partition_point(|sequence| sequence < first_sequence) as u64;
+    }
+    proposal
 }
 
 fn convert_record(card: CardNumber, record: CardRecord) -> CardState {

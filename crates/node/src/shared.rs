@@ -33,6 +33,8 @@ pub(crate) const MAX_NOTE_REQUEST_COUNT: usize = 8;
 /// The state that the threads share.
 pub(crate) struct Shared {
     pub config: Config,
+    /// Opens the envelopes of a proposed link key.
+    pub secret_key: slotledger_crypto::SecretKey,
     pub view: watch::Sender<View>,
     /// The HTTP thread's connection.
     pub reader: Mutex<Reader>,

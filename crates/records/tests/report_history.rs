@@ -280,6 +280,20 @@ fn exceptions_follow_the_reversal_of_a_return_and_of_a_loss() {
 }
 
 #[test]
+fn exceptions_name_the_replacements_that_were_undone_by_entry_number() {
+    let mut chain = create_chain(RULE_VERSION);
+    chain.append_operation(create_registration(7, 4, None));
+    (0..5).for_each(|_| _ = chain.apply_request(1, "bao", json!({"kind": "receive", "item": "rice", "quantity": 1})));
+    chain.apply_request(1, "bao", json!({"kind": "replace_card", "household": 7, "new_card": 8}));
+    let first_sequence = chain.apply_request(1, "bao", json!({"kind": "replace_card", "household": 8, "new_card": 9}));
+    let nonce = chain.ledger().get_admin_view().next_nonce;
+    chain.append_operation(Operation::UndoEntries { depot: 1, first_sequence });
+    let rows = list_exceptions(&open_archive(chain), "2025-01".parse().unwrap());
+    let rows = rows.iter().filter(|row| row.exception == ExceptionKind::CardReplacement);
+    assert_eq!(Vec::from_iter(rows.map(|row| row.reversed_by_operation)), [None, Some(nonce)]);
+}
+
+#[test]
 fn exceptions_name_the_operation_whose_undoing_waited_for_a_later_replacement() {
     let mut chain = create_chain(RULE_VERSION);
     chain.append_operation(create_registration(7, 4, None));

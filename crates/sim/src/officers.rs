@@ -100,9 +100,8 @@ impl Officers {
 
 fn sign_change(simulation: &mut Simulation, ledger: &Ledger, change: Change) -> Result<OpenOperation, AdminError> {
     let (rng, committee) = (&mut simulation.world.rng, ledger.committee());
-    let (link_key, [ephemeral_key, new_key]) =
-        (LinkKey(rng.random()), [(); 2].map(|()| SecretKey::from_seed(&rng.random())));
-    let seal_key = |committee| LinkKeyRotation::seal(&link_key, &ephemeral_key, &committee);
+    let (link_key, [_, new_key]) = (LinkKey(rng.random()), [(); 2].map(|()| SecretKey::from_seed(&rng.random())));
+    let seal_key = |committee| LinkKeyRotation::seal(&link_key, &committee, ledger.rule_version());
     let mut replacement = None;
     let operation = match change {
         Change::RotateLinkKey => Operation::RotateLinkKey { rotation: seal_key(committee.clone()) },

@@ -13,7 +13,7 @@ use slotledger_ledger::{AdminError, DecidedProposal};
 
 use super::messages::commit_message;
 use super::pending::{VerifiedProposal, replace_control_characters};
-use super::preconditions::{check_prediction, check_quorum, fetch_chain_id, find_predicted_error};
+use super::preconditions::{check_bundle, check_quorum, fetch_chain_id};
 use crate::bulk_submission::TimeoutArguments;
 use crate::connection::ConnectionArguments;
 use crate::output::{print_diagnostic, print_json, print_line};
@@ -90,11 +90,7 @@ fn check_proposal(client: &Client, proposal: &VerifiedProposal) -> anyhow::Resul
         bail!("the proposal cannot be approved: {error}");
     }
     let (proposals, _) = proposal.content.as_ref().map_err(Clone::clone)?;
-    // A thief can make a later operation fail, and must not thereby avert the first.
-    check_prediction(client, &proposals[..1])?;
-    if let Some(error) = find_predicted_error(client, proposals)? {
-        print_diagnostic(format!("warning: the ledger would now drop {}", replace_control_characters(&error)));
-    }
+    check_bundle(client, proposals)?;
     check_quorum(client, proposals)
 }
 

@@ -10,6 +10,9 @@ use slotledger_crypto::Digest;
 use slotledger_http_api::{DepotCondition, DepotHealth, ProposalPrediction, Signer, Signers};
 use slotledger_ledger::{Committee, JOINING_WEIGHT, Operation, Proposal};
 
+use super::pending::replace_control_characters;
+use crate::output::print_diagnostic;
+
 /// This many registrations fit in the body of a request.
 const MAX_PREDICTED_REGISTRATIONS: usize = 150;
 /// A depot that has missed a block or a few frames takes part again within this time.
@@ -34,8 +37,28 @@ pub fn fetch_committee(client: &Client) -> anyhow::Result<Committee> {
     Ok(Committee::new(public_keys, weights)?)
 }
 
+/// Fails with the ledger's reason if it would reject the first of `proposals`. A thief can make a later one fail, and must
+/// not thereby avert the first, so that gives a warning.
+pub fn check_bundle(client: &Client, proposals: &[Proposal]) -> anyhow::Result<()> {
+    check_prediction(client, &proposals[..1])?;
+    if proposals.len() > 1
+        && let Some(error) = find_predicted_error(client, proposals)?
+    {
+        print_diagnostic(format!("warning: the ledger would now drop {}", replace_control_characters(&error)));
+    }
+    Ok(())
+}
+
+/// As [`check_prediction`] for the author of `proposals`. An eviction cannot wait until its further operations are valid.
+pub fn check_draft(client: &Client, proposals: &[Proposal]) -> anyhow::Result<()> {
+    match proposals[0].operation.list_evicted_depots().is_empty() {
+        true => check_prediction(client, proposals),
+        false => check_bundle(client, proposals),
+    }
+}
+
 /// Fails with the ledger's reason if it would reject one of `proposals`, or drop it when it is due.
-pub fn check_prediction(client: &Client, proposals: &[Proposal]) -> anyhow::Result<()> {
+fn check_prediction(client: &Client, proposals: &[Proposal]) -> anyhow::Result<()> {
     match find_predicted_error(client, proposals)? {
         Some(error) => bail!("the ledger would reject this {}: {error}", name_proposals(proposals)),
         None => Ok(()),
@@ -43,7 +66,7 @@ pub fn check_prediction(client: &Client, proposals: &[Proposal]) -> anyhow::Resu
 }
 
 /// Returns the reason with which [`check_prediction`] fails.
-pub fn find_predicted_error(client: &Client, proposals: &[Proposal]) -> anyhow::Result<Option<String>> {
+fn find_predicted_error(client: &Client, proposals: &[Proposal]) -> anyhow::Result<Option<String>> {
     let bodies = match proposals {
         [proposal @ Proposal { operation: Operation::RegisterHouseholds(lines), .. }] => {
             let create_body =
@@ -74,19 +97,18 @@ pub fn check_quorum(client: &Client, proposals: &[Proposal]) -> anyhow::Result<(
     if changes.is_empty() {
         return Ok(());
     }
+    // The node refuses to predict a rotation with false envelopes.
+    find_predicted_error(client, proposals)?;
     let committee = fetch_committee(client)?;
     let next_committee = changes.iter().try_fold(committee.clone(), |committee, it| it.derive_committee(&committee))?;
-    let is_single_resumption = matches!(changes[..], [Operation::ResumeDepots { depots, .. }] if depots.len() == 1);
     let start = Instant::now();
     let is_working = |health: &DepotHealth| {
         let index = usize::from(health.depot);
-        // One running node catches up by itself, and there is no smaller step.
-        let is_returning = is_single_resumption && health.condition == DepotCondition::EvictedTransmitting;
         // A replaced node marks its depot for ten minutes, but only the node with the present key is heard.
         let is_replacement_running = health.condition == DepotCondition::OldKey
             && health.last_heard_age_s.is_some_and(|age_s| age_s < start.elapsed().as_secs())
             && health.lag_blocks.is_some_and(|lag_blocks| lag_blocks <= 1);
-        (health.condition == DepotCondition::Ok || is_returning || is_replacement_running)
+        (health.condition == DepotCondition::Ok || is_replacement_running)
             && committee.public_keys().get(index) == next_committee.public_keys().get(index)
     };
     let deadline = start + HEALTH_TIMEOUT;

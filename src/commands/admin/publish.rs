@@ -9,7 +9,7 @@ use slotledger_ledger::AdminError;
 use super::documents::{ProposalFile, Signable};
 use super::messages::commit_message;
 use super::pending::VerifiedProposal;
-use super::preconditions::{check_chain, check_prediction, check_quorum, fetch_chain_id};
+use super::preconditions::{check_chain, check_draft, check_quorum, fetch_chain_id};
 use crate::bulk_submission::TimeoutArguments;
 use crate::connection::ConnectionArguments;
 use crate::output::{print_json, print_line};
@@ -69,7 +69,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         None => {
             let proposals = bundle.to_proposals(bundle.nonce);
             bundle.verify_labels(&client.get_catalog()?)?;
-            check_prediction(&client, &proposals)?;
+            check_draft(&client, &proposals)?;
             check_quorum(&client, &proposals)?;
             let rejection = commit_message(&client, &bundle.to_publication_requests()?, &arguments.timeout)?;
             find_publication()?.ok_or_else(|| anyhow!(rejection.unwrap_or(AdminError::NotPending.to_string())))?

@@ -59,6 +59,11 @@ impl Describer<'_> {
             Operation::RestoreAllowance { card, item } => {
                 format!("card {card} may collect its full allowance of {} again in this period", self.name_item(item))
             }
+            Operation::RestoreDatedAllowance { card, item, date, .. } => format!(
+                "card {card} may collect its full allowance of {} again in the period of {date}",
+                self.name_item(item)
+            ),
+            Operation::SuspendCard { card } => format!("card {card} is suspended"),
             Operation::RecallLot { item, lot } => format!("no depot may issue lot {lot} of {}", self.name_item(item)),
             Operation::ReleaseLot { item, lot } => {
                 format!("depots may issue lot {lot} of {} again", self.name_item(item))
@@ -107,6 +112,10 @@ impl Describer<'_> {
             Operation::UndoDepots { depots, since } => format!(
                 "undo the card replacements and provisional households, and return the allowances, that {} booked on or after {since}",
                 self.name_depots(depots.iter().copied())
+            ),
+            Operation::UndoEntries { depot, first_sequence } => format!(
+                "undo the card replacements and provisional households, and return the allowances, that {} booked from its entry {first_sequence} on",
+                self.name_depot(*depot)
             ),
             Operation::RestoreCard { card } => {
                 format!("return the household to card {card}, and withdraw its later cards")
@@ -165,7 +174,7 @@ impl Describer<'_> {
             Update::RegisterHouseholds { card, size, home_depot, ends_suspension, .. } => join_clauses([
                 Some(match size {
                     None => format!("card {card} keeps its size"),
-                    Some(0) => format!("card {card} is suspended"),
+                    Some(0) => format!("card {card} is suspended, as is any card that replaces it"),
                     Some(size) => format!("card {card} is for {}", count_nouns(*size, "person")),
                 }),
                 home_depot.map(|depot| format!("its home is {}", self.name_depot(depot))),

@@ -1,19 +1,15 @@
-//! Officers, proofs of possession and link key rotations.
+//! Officers and proofs of possession.
 
 use std::collections::{BTreeMap, HashSet};
 
 use serde::{Deserialize, Serialize};
-use slotledger_crypto::{
-    Aggregate, Digest, LinkKey, LinkKeyEnvelope, NodeIndex, PublicKey, Scheme, SecretKey, Signature, seal_link_key,
-};
+use slotledger_crypto::{Aggregate, NodeIndex, PublicKey, Scheme, SecretKey, Signature};
 
 use super::AdminError;
-use crate::{Committee, fields::is_valid_text};
+use crate::fields::is_valid_text;
 
 const MAX_OFFICER_COUNT: usize = 16;
 const MAX_NAME_BYTES: usize = 80;
-const RECIPIENTS_DOMAIN: &[u8] = b"slotledger/1/link key recipients";
-const CIPHERTEXT_BYTES: usize = 16;
 
 /// A public key with its proof of possession: all that leaves a depot or an officer in a key ceremony.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,56 +119,4 @@ impl Officers {
         }
         scheme.verify_aggregate(&self.public_keys, message, aggregate).then_some(()).ok_or(AdminError::InvalidSignature)
     }
-}
-
-/// A new link key, encrypted to each member and joining depot of a committee.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LinkKeyRotation {
-    /// The hash of the members' keys, so that a rotation for an outdated committee is rejected.
-    #[serde(with = "crate::compact")]
-    recipients_hash: Digest,
-    #[serde(with = "crate::compact")]
-    ephemeral_key: PublicKey,
-    /// One ciphertext for each of them, in ascending order of depot.
-    #[serde(with = "crate::compact")]
-    ciphertexts: Vec<u8>,
-}
-
-impl LinkKeyRotation {
-    /// Encrypts `link_key` to the members of `committee`. Both secrets must be new and random.
-    pub fn seal(link_key: &LinkKey, ephemeral_key: &SecretKey, committee: &Committee) -> Self {
-        Self {
-            recipients_hash: hash_recipients(committee),
-            ephemeral_key: ephemeral_key.public_key(),
-            ciphertexts: iter_member_keys(committee)
-                .flat_map(|key| seal_link_key(link_key, ephemeral_key, key).ciphertext)
-                .collect(),
-        }
-    }
-
-    /// Returns the envelope of the member with `member_rank` members below it.
-    pub fn get_envelope(&self, member_rank: usize) -> Option<LinkKeyEnvelope> {
-        let ciphertext = *self.ciphertexts.as_chunks::<CIPHERTEXT_BYTES>().0.get(member_rank)?;
-        Some(LinkKeyEnvelope { ephemeral_key: self.ephemeral_key, ciphertext })
-    }
-
-    pub(crate) fn validate(&self, committee: &Committee) -> Result<(), AdminError> {
-        if self.recipients_hash != hash_recipients(committee)
-            || self.ciphertexts.len() != committee.get_link_depots().len() * CIPHERTEXT_BYTES
-        {
-            return Err(AdminError::Invalid("the link key was not sealed to the resulting committee".to_owned()));
-        }
-        Ok(())
-    }
-}
-
-fn iter_member_keys(committee: &Committee) -> impl Iterator<Item = &PublicKey> {
-    committee.get_link_depots().iter().map(|depot| &committee.public_keys()[usize::from(depot)])
-}
-
-fn hash_recipients(committee: &Committee) -> Digest {
-    let mut input = RECIPIENTS_DOMAIN.to_vec();
-    input.extend(iter_member_keys(committee).flat_map(PublicKey::to_bytes));
-    blake3::hash(&input).into()
 }

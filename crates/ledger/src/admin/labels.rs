@@ -74,6 +74,7 @@ impl Operation {
             Self::SetRation { item, .. }
             | Self::Update(Update::SetRation { item, .. } | Update::SetRationBasis { item, .. })
             | Self::RestoreAllowance { item, .. }
+            | Self::RestoreDatedAllowance { item, .. }
             | Self::RecallLot { item, .. }
             | Self::ReleaseLot { item, .. } => vec![item],
             _ => Vec::new(),
@@ -90,6 +91,7 @@ impl Operation {
             Self::SetWeight { depot, .. }
             | Self::ReplaceKey { depot, .. }
             | Self::RemoveDepot { depot, .. }
+            | Self::UndoEntries { depot, .. }
             | Self::SetDepotName { depot, .. } => vec![*depot],
             Self::SuspendDepots { depots, .. } | Self::UndoDepots { depots, .. } | Self::SetCoordinators { depots } => {
                 depots.clone()

@@ -12,6 +12,7 @@ mod operation;
 mod policies;
 mod proposal;
 mod publication;
+mod rotation;
 mod update;
 mod update_resolution;
 
@@ -19,12 +20,13 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     bundle::{BUNDLE_RULE_VERSION, Bundle, MAX_BUNDLE_OPERATIONS},
-    keys::{LinkKeyRotation, Officers, ProvenKey},
+    keys::{Officers, ProvenKey},
     labels::{ItemLabel, Labels, LabelsHash},
     operation::{NewDepot, Operation},
     policies::{ChangeReference, CollectionPolicy, DepotLimits, Registration, RegistrationPolicy},
     proposal::{Proposal, SignedProposal},
     publication::{Fingerprint, MAX_PUBLICATIONS_PER_DEPOT, PUBLICATION_LIFETIME_DAYS, Publication},
+    rotation::{FalseEnvelopes, LinkKeyRotation},
     update::{ItemUpdate, UPDATE_RULE_VERSION, Update},
     update_resolution::CurrentSettings,
 };

@@ -5,8 +5,8 @@ use slotledger_crypto::NodeIndex;
 
 use super::{AdminError, DepotLimits, LinkKeyRotation, MAX_OPERATION_BYTES, ProvenKey, Registration, Update};
 use crate::{
-    Card, Catalog, ChangeReference, Committee, Date, DepotWeight, FIRST_RULE_VERSION, Item, LateIssuePolicy, LotCode,
-    Recipient, binary::encode_value,
+    Card, Catalog, ChangeReference, Collection, Committee, Date, DepotWeight, FIRST_RULE_VERSION, Item,
+    LateIssuePolicy, LotCode, Recipient, binary::encode_value,
 };
 
 /// More than the version, the signatures and the other fields of a proposal take.
@@ -209,6 +209,34 @@ pub enum Operation {
     ConfirmHouseholds(Vec<ChangeReference>),
     /// Undoes provisional changes of the register, and suspends the cards that they registered. It needs rule version 4.
     RevokeHouseholds(Vec<ChangeReference>),
+    /// An [`Operation::RestoreAllowance`] that is rejected in any ration period but that of `date`. It needs rule version 5.
+    #[strum(serialize = "restore_allowance")]
+    RestoreDatedAllowance {
+        /// The household's card.
+        card: Card,
+        /// The item's code.
+        item: String,
+        /// A date in the period.
+        date: Date,
+        /// The quantity used and the last collection at the proposal. It is also rejected if they have changed.
+        #[serde(default)]
+        charge: Option<(u64, Collection)>,
+    },
+    /// Suspends the household that holds `card`, and is rejected if a supervisor has replaced that card, which may have
+    /// been the officers' purpose. It needs rule version 5.
+    #[strum(serialize = "register_households")]
+    SuspendCard {
+        /// The household's present card.
+        card: Card,
+    },
+    /// An [`Operation::UndoDepots`] of one depot's entries from `first_sequence` on. It needs rule version 5.
+    #[strum(serialize = "undo_depots")]
+    UndoEntries {
+        /// The depot.
+        depot: NodeIndex,
+        /// The number of the first entry to undo.
+        first_sequence: u64,
+    },
 }
 
 impl Operation {
@@ -242,6 +270,7 @@ impl Operation {
             | Self::SetNamedOfficers { .. }
             | Self::AddDepots { .. } => 4,
             Self::ConfirmHouseholds(_) | Self::RevokeHouseholds(_) => 4,
+            Self::RestoreDatedAllowance { .. } | Self::SuspendCard { .. } | Self::UndoEntries { .. } => 5,
             Self::SetItem(item) if item.is_limit_per_household => 4,
             _ if self.is_legacy() => FIRST_RULE_VERSION,
             _ => 2,
@@ -274,6 +303,9 @@ impl Operation {
             | Self::SetNamedOfficers { .. }
             | Self::ConfirmHouseholds(_)
             | Self::RevokeHouseholds(_)
+            | Self::RestoreDatedAllowance { .. }
+            | Self::SuspendCard { .. }
+            | Self::UndoEntries { .. }
             | Self::Update(_) => false,
             _ => true,
         }
@@ -294,11 +326,51 @@ impl Operation {
         }
     }
 
+    /// Returns the operation with the same effect that has no condition on the period or on the card.
+    pub fn to_unconditional(&self) -> Self {
+        match self.clone() {
+            Self::RestoreDatedAllowance { card, item, .. } => Self::RestoreAllowance { card, item },
+            Self::SuspendCard { card } => Self::Update(Update::RegisterHouseholds {
+                card,
+                size: Some(0),
+                home_depot: None,
+                is_existing: true,
+                ends_suspension: false,
+            }),
+            operation => operation,
+        }
+    }
+
+    /// Returns whether the operation replaces the officers.
+    pub(crate) fn is_officer_change(&self) -> bool {
+        matches!(self, Self::SetOfficers { .. } | Self::SetNamedOfficers { .. })
+    }
+
+    /// Returns the depots whose entries the operation undoes.
+    pub(crate) fn list_undone_depots(&self) -> &[NodeIndex] {
+        match self {
+            Self::UndoDepots { depots, .. } => depots,
+            Self::UndoEntries { depot, .. } => std::slice::from_ref(depot),
+            _ => &[],
+        }
+    }
+
+    /// Returns the depots whose present node the operation evicts.
+    pub fn list_evicted_depots(&self) -> &[NodeIndex] {
+        match self {
+            Self::ReplaceKey { depot, .. } | Self::RemoveDepot { depot, .. } => std::slice::from_ref(depot),
+            Self::SuspendDepots { depots, .. } => depots,
+            _ => &[],
+        }
+    }
+
     /// Returns the cards to which the operation gives size 0.
     pub fn list_suspended_cards(&self) -> Vec<Card> {
         match self {
             Self::RegisterHouseholds(lines) => lines.iter().filter(|it| it.size == 0).map(|it| it.card).collect(),
-            Self::Update(Update::RegisterHouseholds { card, size: Some(0), .. }) => vec![*card],
+            Self::Update(Update::RegisterHouseholds { card, size: Some(0), .. }) | Self::SuspendCard { card } => {
+                vec![*card]
+            }
             _ => Vec::new(),
         }
     }

@@ -239,7 +239,7 @@ impl Executor<'_> {
         Ok(())
     }
 
-    fn refund_handover(&mut self, sequence: u64, Handover { card, date, lines }: &Handover) {
+    pub(crate) fn refund_handover(&mut self, sequence: u64, Handover { card, date, lines }: &Handover) {
         if let Some((card, mut household)) = card.and_then(|card| self.find_former_holder(card)) {
             let was_served = self.is_served_today(&household);
             let first_card = household.first_card.unwrap_or(card);

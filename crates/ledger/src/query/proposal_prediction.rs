@@ -1,8 +1,10 @@
 //! Predicts the result of a proposal that no officer has signed yet.
 
-use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, Signature};
+use slotledger_crypto::{Aggregate, NodeIndex, NodeSet, SecretKey, Signature};
 
-use crate::{AdminError, Bundle, Labels, Ledger, Officers, Proposal, rules::Executor, state::ScheduledProposal};
+use crate::{
+    AdminError, Bundle, FalseEnvelopes, Labels, Ledger, Officers, Proposal, rules::Executor, state::ScheduledProposal,
+};
 
 impl Ledger {
     /// Returns why one of `proposals` would be rejected if `depot` submitted them now as a [`Bundle`] with enough
@@ -28,6 +30,22 @@ impl Ledger {
         // Nobody knows whether a height or a date comes first, so a proposal must fail in both orders.
         let predict_due_result = |follows_other_kind| create_executor().apply_when_due(proposals, follows_other_kind);
         predict_due_result(false).or_else(|error| predict_due_result(true).or(Err(error)))
+    }
+
+    /// Fails if the holder of `secret_key` finds false envelopes in one of `proposals`. It skips a rotation that is not
+    /// sealed to the committee which the present one would become.
+    pub fn check_envelopes(&self, proposals: &[Proposal], secret_key: &SecretKey) -> Result<(), FalseEnvelopes> {
+        let mut committee = self.committee().clone();
+        for Proposal { operation, .. } in proposals {
+            if let Some(rotation) = operation.rotation()
+                && let Ok(next_committee) = operation.derive_committee(&committee)
+                && rotation.validate(&next_committee, self.rule_version()).is_ok()
+            {
+                rotation.open(&next_committee, secret_key).transpose()?;
+                committee = next_committee;
+            }
+        }
+        Ok(())
     }
 }
 

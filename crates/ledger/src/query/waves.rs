@@ -22,8 +22,12 @@ impl Ledger {
     /// Returns the wave, while one is joining.
     pub fn get_wave(&self) -> Option<WaveView> {
         let joining_depots = Some(self.committee().joining_depots()).filter(|depots| !depots.is_empty())?;
-        let ready_depots = self.create_executor().list_ready_depots();
-        Some(WaveView { joining_depots, ready_depots, required_count: self.committee().count_required_ready() })
+        let executor = self.create_executor();
+        Some(WaveView {
+            joining_depots,
+            ready_depots: executor.list_ready_depots(),
+            required_count: executor.count_required_ready(),
+        })
     }
 
     /// Returns the entry by which `depot` reports `ready_depots`, unless no wave is joining or it has reported those.

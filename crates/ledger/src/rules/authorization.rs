@@ -4,7 +4,7 @@ use slotledger_crypto::Aggregate;
 
 use super::Executor;
 use crate::{
-    AdminError, Bundle, Date, OperationResult, Proposal,
+    AdminError, Bundle, Date, Operation, OperationResult, Proposal,
     admin::AdminMessage,
     state::{Decision, FragmentRecord, ScheduledProposal},
 };
@@ -38,7 +38,7 @@ impl Executor<'_> {
         let get_first_due = |executor: &Self| executor.transaction.scan(due_ids.clone()).next();
         while let Some((id, ScheduledProposal(proposal))) = get_first_due(self) {
             self.delete_scheduled_proposal(id);
-            let result = self.run_atomically(|executor| executor.apply_proposal(&proposal));
+            let result = self.apply_due_proposal(&proposal);
             self.record_result(&proposal, result.clone().err());
             if result.is_err() {
                 self.record_dropped_proposal(proposal);
@@ -71,6 +71,7 @@ impl Executor<'_> {
             AdminMessage::SignedBundle { aggregate, body } => {
                 self.verify_officers(&Bundle::create_message(&self.chain_id, body), &aggregate)?;
                 let bundle = Bundle::from_body(body)?;
+                self.check_rule_version(&bundle)?;
                 self.check_nonce(bundle.nonce)?;
                 self.execute_bundle(&bundle, blake3::hash(body).into(), None)
             }
@@ -83,6 +84,13 @@ impl Executor<'_> {
 
     fn verify_officers(&self, message: &[u8], aggregate: &Aggregate) -> Result<(), AdminError> {
         self.get_officers().verify_aggregate(self.scheme, message, aggregate)
+    }
+
+    /// The software of the block's rule version cannot decode a later version's operation.
+    pub(super) fn check_rule_version(&self, bundle: &Bundle) -> Result<(), AdminError> {
+        let is_known =
+            bundle.operations.iter().all(|operation| operation.get_rule_version() <= self.parent.rule_version);
+        is_known.then_some(()).ok_or(AdminError::Malformed)
     }
 
     fn check_nonce(&self, actual: u64) -> Result<(), AdminError> {
@@ -124,9 +132,13 @@ impl Executor<'_> {
         if !self.has_version_4_rules() {
             self.check_never_rejected(proposal)?;
         }
+        proposal.operation.rotation().map_or(Ok(()), |it| it.check_verifiable(self.parent.rule_version))?;
         if proposal.effective_height <= self.height || is_date_reached {
             self.apply_proposal(proposal)?;
             self.record_result(proposal, None);
+        } else if let Operation::UndoEntries { .. } = proposal.operation {
+            // The entries would leave the undo log meanwhile.
+            return Err(AdminError::Invalid("undo_depots by an entry number cannot be scheduled".to_owned()));
         } else if proposal.operation.is_stock_move() {
             // Every movement belongs to an entry.
             return Err(AdminError::Invalid("move_stock cannot be scheduled".to_owned()));
@@ -139,6 +151,9 @@ impl Executor<'_> {
             }
             let id = (proposal.effective_height, proposal.nonce as u32);
             self.transaction.put(id, &ScheduledProposal(proposal.clone()));
+            if let Some(basis) = self.find_assumed_basis(&proposal.operation).filter(|_| self.has_version_5_rules()) {
+                self.transaction.put(proposal.nonce, &basis);
+            }
         }
         Ok(())
     }

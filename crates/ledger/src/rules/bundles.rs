@@ -4,8 +4,8 @@ use slotledger_crypto::Digest;
 
 use super::Executor;
 use crate::{
-    AdminError, Bundle, Fingerprint, Proposal,
-    state::{BundleRecord, Decision},
+    AdminError, Bundle, Fingerprint, MAX_BUNDLE_OPERATIONS, Proposal,
+    state::{BundleRecord, Decision, ScheduledBundle, ScheduledProposal},
 };
 
 impl Executor<'_> {
@@ -37,6 +37,12 @@ impl Executor<'_> {
         (decision.nonce_count, decision.subjects) = (proposals.len() as u64, subjects);
         self.record_decision(&decision);
         self.transaction.put((self.height, self.entry_index as u32), &BundleRecord { first_nonce, dropped_nonces });
+        let is_scheduled =
+            self.transaction.get_size::<ScheduledProposal>((bundle.effective_height, first_nonce as u32)) > 0;
+        if proposals.len() > 1 && is_scheduled && self.has_version_5_rules() {
+            self.transaction
+                .put(first_nonce, &ScheduledBundle { nonce_count: decision.nonce_count, is_dropped: false });
+        }
         if proposals.len() > 1 {
             for (depot, public_key) in (0..).zip(committee.public_keys()) {
                 let has_same_key = self.committee.public_keys()[usize::from(depot)] == *public_key;
@@ -46,6 +52,30 @@ impl Executor<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Applies the scheduled `proposal`, unless it belongs to a bundle whose first operation was dropped.
+    pub(super) fn apply_due_proposal(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
+        let first_nonces = proposal.nonce.saturating_sub(MAX_BUNDLE_OPERATIONS as u64)..=proposal.nonce;
+        let bundle = (self.transaction.scan::<ScheduledBundle>(first_nonces))
+            .find(|(first_nonce, bundle)| proposal.nonce < first_nonce + bundle.nonce_count);
+        if let Some((first_nonce, ScheduledBundle { is_dropped: true, .. })) = bundle
+            && first_nonce != proposal.nonce
+        {
+            return Err(AdminError::Invalid(format!(
+                "the proposal's first operation, with nonce {first_nonce}, was dropped"
+            )));
+        }
+        let result = self.run_atomically(|executor| executor.apply_proposal(proposal));
+        self.record_bundle_result(proposal.nonce, result.is_err());
+        result
+    }
+
+    /// Records the result of the scheduled operation `nonce`, if it is the first of several.
+    pub(super) fn record_bundle_result(&mut self, nonce: u64, is_dropped: bool) {
+        if let Some(bundle) = self.transaction.get(nonce) {
+            self.transaction.put(nonce, &ScheduledBundle { is_dropped, ..bundle });
+        }
     }
 
     /// Applies or schedules each of `proposals` that is valid in a state without stock and collections.

@@ -18,7 +18,9 @@ impl Executor<'_> {
         if !self.has_version_3_rules() {
             return self.apply_operation(&proposal.operation);
         }
-        let (mut proposal, is_dated) = (proposal.clone(), proposal.get_effective_date().is_some());
+        self.check_conditions(proposal)?;
+        let mut proposal = Proposal { operation: proposal.operation.to_unconditional(), ..*proposal };
+        let is_dated = proposal.get_effective_date().is_some();
         let mut old_values = self.list_setting_values(&proposal.operation);
         let (catalog, was_register_unset) =
             (self.catalog.clone(), self.describe_setting(&Setting::RegisterRequired).is_none());
@@ -35,6 +37,9 @@ impl Executor<'_> {
         match self.has_version_4_rules() {
             true => self.apply_operation(&proposal.operation)?,
             false => self.apply_signed_operation(&proposal)?,
+        }
+        if proposal.operation.is_officer_change() && self.has_version_5_rules() {
+            self.drop_scheduled_officers(proposal.nonce);
         }
         let changes_households = snapshot.is_some_and(|it| self.record_household_changes(proposal.nonce, it));
         if !is_dated && let Operation::UndoDepots { depots, since } = &proposal.operation {

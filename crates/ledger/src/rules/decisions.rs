@@ -2,9 +2,13 @@
 
 use super::{Executor, authorization::RETAINED_RESULT_COUNT};
 use crate::{
-    AdminError, Bundle, Card, Operation, Publication, Update,
-    state::{Decision, Subject},
+    AdminError, Bundle, Card, Date, Item, ItemUpdate, Operation, Proposal, Publication, Update,
+    state::{Decision, ScheduledProposal, SignedBasis, Subject},
 };
+
+fn create_outdated_error(cause: String) -> AdminError {
+    AdminError::Invalid(format!("{cause}; propose it again if it is needed"))
+}
 
 impl Subject {
     fn overlaps(&self, other: &Self) -> bool {
@@ -31,8 +35,8 @@ impl Executor<'_> {
 
     /// Fails if `bundle` was decided before, or if something that its author has assumed has changed since.
     pub(crate) fn check_assumptions(&self, bundle: &Bundle, publication: &Publication) -> Result<(), AdminError> {
-        let create_error =
-            |cause: String| Err(AdminError::Invalid(format!("{cause}; propose it again if it is needed")));
+        self.check_rule_version(bundle)?;
+        let create_error = |cause: String| Err(create_outdated_error(cause));
         let Some(later_count) = self.globals.next_nonce.checked_sub(bundle.nonce) else {
             return Err(AdminError::WrongNonce { expected: self.globals.next_nonce, actual: bundle.nonce });
         };
@@ -47,17 +51,103 @@ impl Executor<'_> {
             if decision.subjects.iter().any(|changed| subjects.iter().any(|subject| subject.overlaps(changed))) {
                 return create_error(format!("the operation with nonce {nonce} has since changed the same setting"));
             }
+            // A depot that officers have resumed, or given a new node, works honestly again.
+            let has_returned = |&&depot: &&_| {
+                decision.subjects.contains(&Subject::Member(depot)) && self.committee.members().contains(depot)
+            };
+            let mut undone_depots = bundle.operations.iter().flat_map(Operation::list_undone_depots);
+            if let Some(depot) = undone_depots.find(has_returned).filter(|_| self.has_version_5_rules()) {
+                return create_error(format!("depot {depot} has since returned"));
+            }
         }
         for operation in bundle.operations.iter().filter(|_| bundle.effective_height == 0) {
-            if let Operation::RestoreAllowance { item, .. } = operation
-                && let Some(index) = self.catalog.find_operation_item(item)
-                && self.get_period(index, publication.published_on) != self.get_period(index, self.globals.date)
-            {
-                return create_error(format!("the ration period of {item} has since ended"));
+            if let Operation::RestoreAllowance { item, .. } = operation {
+                self.check_period_current(item, publication.published_on)?;
             }
+        }
+        // The proposer's computer has chosen the next link key.
+        if self.has_version_5_rules()
+            && bundle.operations.iter().any(|it| it.list_evicted_depots().contains(&publication.publisher))
+        {
+            return Err(AdminError::Invalid(format!(
+                "{} would know the link key that follows its own eviction; write and publish the proposal at another depot",
+                publication.publisher_name
+            )));
         }
         bundle.operations.iter().try_for_each(|operation| self.check_no_move_confirmed(operation, bundle.nonce))?;
         bundle.verify_labels(&self.catalog).map(drop)
+    }
+
+    /// Fails if `proposal` no longer means what officers have read. It runs when the proposal applies, whether they have
+    /// approved it by radio, signed a file or scheduled it.
+    pub(super) fn check_conditions(&self, proposal: &Proposal) -> Result<(), AdminError> {
+        match (&proposal.operation, proposal.get_effective_date()) {
+            (Operation::RestoreDatedAllowance { card, item, date, charge }, _) => {
+                self.check_period_current(item, *date)?;
+                let get_charge = || {
+                    let (_, household) = self.find_first_card(*card)?;
+                    let allowance = self.get_allowance(&household, self.catalog.find_operation_item(item)?)?;
+                    Some((allowance.used, allowance.last_collection?))
+                };
+                (charge.is_none() || *charge == get_charge()).then_some(()).ok_or_else(|| {
+                    create_outdated_error(format!("what card {card} has collected of {item} has since changed"))
+                })
+            }
+            (Operation::RestoreAllowance { item, .. }, Some(date)) if self.has_version_5_rules() => {
+                self.check_period_current(item, date)
+            }
+            (&Operation::SuspendCard { card }, _) => {
+                match self.find_card_id(card).and_then(|id| self.iter_replacements(id).last()) {
+                    Some((new_card, ..)) => Err(create_outdated_error(format!(
+                        "card {card} has since been replaced by card {}, and is blocked",
+                        self.get_card(new_card)
+                    ))),
+                    None => Ok(()),
+                }
+            }
+            (operation, _) => match self.transaction.get::<SignedBasis>(proposal.nonce) {
+                Some(basis) if self.find_assumed_basis(operation).is_some_and(|it| it != basis) => Err(
+                    create_outdated_error("the limit has since changed between per person and per household".into()),
+                ),
+                _ => Ok(()),
+            },
+        }
+    }
+
+    /// If `operation` sets a limit without stating its basis, returns the item's, which its description shows.
+    pub(super) fn find_assumed_basis(&self, operation: &Operation) -> Option<SignedBasis> {
+        let (Operation::SetRation { item: code, household_limit: Some(_), .. }
+        | Operation::SetItem(Item { code, household_limit: Some(_), is_limit_per_household: false, .. })
+        | Operation::Update(
+            Update::SetRation { item: code, household_limit: Some(_), .. }
+            | Update::SetItem(ItemUpdate { code, household_limit: Some(_), .. }),
+        )) = operation
+        else {
+            return None;
+        };
+        let item = self.catalog.get_item(self.catalog.find_operation_item(code)?)?;
+        Some(SignedBasis { is_per_household: item.is_limit_per_household })
+    }
+
+    /// Drops the lists of officers that were scheduled before `nonce`, since they may have a key that it has revoked.
+    pub(super) fn drop_scheduled_officers(&mut self, nonce: u64) {
+        let proposals = self.transaction.scan::<ScheduledProposal>((0, 0)..=(u64::MAX, u32::MAX));
+        let proposals =
+            proposals.filter(|(_, ScheduledProposal(it))| it.nonce < nonce && it.operation.is_officer_change());
+        for (id, ScheduledProposal(proposal)) in Vec::from_iter(proposals) {
+            self.delete_scheduled_proposal(id);
+            self.record_bundle_result(proposal.nonce, true);
+            let cause = format!("the operation with nonce {nonce} has since changed the officers");
+            self.record_result(&proposal, Some(create_outdated_error(cause)));
+        }
+    }
+
+    fn check_period_current(&self, item: &str, date: Date) -> Result<(), AdminError> {
+        let is_other_period = |index| self.get_period(index, date) != self.get_period(index, self.globals.date);
+        match self.catalog.find_operation_item(item).is_some_and(is_other_period) {
+            true => Err(create_outdated_error(format!("the ration period of {item} has since ended"))),
+            false => Ok(()),
+        }
     }
 
     pub(super) fn list_subjects(&self, operation: &Operation) -> Vec<Subject> {
@@ -67,10 +157,12 @@ impl Executor<'_> {
         };
         let get_first_card = |card: Card| self.find_first_card(card).map_or(card, |(id, _)| self.get_card(id));
         let create_depot_setting = |depot| Subject::DepotSetting(operation.name().to_owned(), depot);
+        let setting = Subject::Setting(operation.name().to_owned());
         match operation {
+            Operation::Update(Update::SetRationBasis { .. }) if !self.has_version_5_rules() => vec![setting],
             Operation::SetItem(_)
             | Operation::SetRation { .. }
-            | Operation::Update(Update::SetItem(_) | Update::SetRation { .. }) => {
+            | Operation::Update(Update::SetItem(_) | Update::SetRation { .. } | Update::SetRationBasis { .. }) => {
                 operation.list_items().into_iter().map(|text| Subject::Item(get_item_code(text))).collect()
             }
             Operation::RecallLot { item, lot } | Operation::ReleaseLot { item, lot } => {
@@ -86,14 +178,17 @@ impl Executor<'_> {
             },
             Operation::Update(Update::RegisterHouseholds { card, .. } | Update::ResizeHousehold { card, .. })
             | Operation::ClearHomeDepot { card }
+            | Operation::SuspendCard { card }
             | Operation::RestoreCard { card } => vec![Subject::Household(get_first_card(*card))],
-            Operation::RestoreAllowance { card, item } => {
+            Operation::RestoreAllowance { card, item } | Operation::RestoreDatedAllowance { card, item, .. } => {
                 vec![Subject::Allowance(get_first_card(*card), get_item_code(item))]
             }
             // Each reference is checked when it applies.
             Operation::ConfirmHouseholds(_) | Operation::RevokeHouseholds(_) => Vec::new(),
             Operation::CancelScheduled { nonce, .. } => vec![Subject::Scheduled(*nonce)],
-            Operation::SetWeight { depot, .. } | Operation::SetDepotName { depot, .. } => {
+            Operation::SetWeight { depot, .. }
+            | Operation::SetDepotName { depot, .. }
+            | Operation::UndoEntries { depot, .. } => {
                 vec![create_depot_setting(*depot)]
             }
             Operation::MoveStock { from, .. } | Operation::MoveStatedStock { from, .. } => vec![Subject::Member(*from)],
@@ -101,7 +196,26 @@ impl Executor<'_> {
             Operation::ReplaceKey { depot, .. } | Operation::RemoveDepot { depot, .. } => vec![Subject::Member(*depot)],
             Operation::SuspendDepots { depots, .. } => depots.iter().copied().map(Subject::Member).collect(),
             Operation::ResumeDepots { depots, .. } => depots.iter().map(|it| Subject::Member(it.depot)).collect(),
-            _ => vec![Subject::Setting(operation.name().to_owned())],
+            Operation::SetRegisterRequired(_)
+            | Operation::SetDate(_)
+            | Operation::SetOfficers { .. }
+            | Operation::SetNamedOfficers { .. }
+            | Operation::AddDepot { .. }
+            | Operation::AddDepots { .. }
+            | Operation::RotateLinkKey { .. }
+            | Operation::SetLateIssues(_)
+            | Operation::SetDepotLimits(_)
+            | Operation::SetCoordinators { .. }
+            | Operation::Update(
+                Update::SetLateIssues { .. }
+                | Update::SetDepotLimits { .. }
+                | Update::SetDate { .. }
+                | Update::SetDateApplyingScheduled { .. }
+                | Update::SetUtcOffset { .. }
+                | Update::SetRegistration { .. }
+                | Update::SetCollection { .. }
+                | Update::SetOfflineCounter { .. },
+            ) => vec![setting],
         }
     }
 }

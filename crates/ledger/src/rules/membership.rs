@@ -112,7 +112,7 @@ impl Executor<'_> {
         }
         self.update_suspensions(operation)?;
         if let Some(rotation) = operation.rotation() {
-            rotation.validate(&committee)?;
+            rotation.validate(&committee, self.parent.rule_version)?;
             let record = LinkKeyRecord { height: self.height, rotation: rotation.clone() };
             self.transaction.put((), &record);
             self.link_key = Some(Arc::new(record));

@@ -75,6 +75,10 @@ impl Executor<'_> {
             Operation::ConfirmHouseholds(references) => self.confirm_changes(references)?,
             Operation::RevokeHouseholds(references) => self.revoke_changes(references)?,
             Operation::UndoDepots { depots, since } => self.undo_depots(depots, *since)?,
+            Operation::UndoEntries { depot, first_sequence } => self.undo_entries(*depot, *first_sequence)?,
+            Operation::RestoreDatedAllowance { .. } | Operation::SuspendCard { .. } => {
+                self.apply_operation(&operation.to_unconditional())?
+            }
             Operation::MoveStock { from, to } => self.move_stock(*from, *to, None)?,
             &Operation::MoveStatedStock { from, to, is_counted, ref items, end_sequence } => {
                 let items = items.iter().map(|code| self.find_item(code)).collect::<Result<Vec<_>, _>>()?;

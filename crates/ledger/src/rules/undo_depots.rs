@@ -8,8 +8,8 @@ use super::Executor;
 use crate::{
     AdminError, CardNumber, Date,
     state::{
-        CardRecord, Charge, DepotRecord, Handover, Household, IssuedLine, RefundedRanges, Replacement,
-        ReplacementChange, ReplacementOrigin, Usage,
+        CardRecord, Charge, DepotRecord, Handover, Household, IssuedLine, ProvisionalChange, RefundedRanges,
+        Replacement, ReplacementChange, ReplacementOrigin, UndoRecord, UndoneEntries, Usage,
     },
 };
 
@@ -69,13 +69,7 @@ impl Executor<'_> {
                 mixed_sum_card.map_or(Ok(()), |card| self.check_undo_log_complete(depot, since, card))?;
                 is_changed |= self.refund_mixed_sums(depot, since);
             }
-            for &card in &replaced_cards {
-                let origin = self.get_replacement_origin(card);
-                is_changed |= !origin.is_undone;
-                self.transaction.put(card, &ReplacementOrigin { is_undone: true, ..origin });
-            }
-            let find_card = |&card| self.find_first_undone_card(self.find_current_card(card));
-            replaced_cards = replaced_cards.iter().filter_map(find_card).collect();
+            is_changed |= self.mark_replacements_undone(&mut replaced_cards);
         } else {
             replaced_cards.retain(|&card| {
                 self.iter_replacements(card).all(|(_, depot, date)| depots.contains(&depot) && date >= since)
@@ -87,6 +81,76 @@ impl Executor<'_> {
         }
         replaced_cards.into_iter().for_each(|card| self.withdraw_replacements(card));
         Ok(())
+    }
+
+    /// As [`Self::undo_depots`], for exactly the entries of `depot` from `first_sequence` on.
+    pub(super) fn undo_entries(&mut self, depot: NodeIndex, first_sequence: u64) -> Result<(), AdminError> {
+        self.check_undo_log_start(depot, first_sequence)?;
+        let (mut handovers, mut replaced_cards, mut changes) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for (sequence, record) in self.scan_undo_log(depot).filter(|(sequence, _)| *sequence >= first_sequence) {
+            match record {
+                UndoRecord::ReplaceCard { old_card, .. } => {
+                    let is_standing = self.iter_replacements(old_card).next().is_some_and(|(_, it, _)| it == depot)
+                        && self.get_replacement_origin(old_card).sequence == Some(sequence);
+                    replaced_cards.extend(is_standing.then_some(old_card));
+                }
+                UndoRecord::MemberChange { id, .. } => {
+                    changes.extend(self.transaction.get(id).map(|ProvisionalChange(change)| (id, change)));
+                }
+                record => handovers.extend(record.into_handover().filter(|it| it.card.is_some()).zip(Some(sequence))),
+            }
+        }
+        let submitting_depot = std::mem::replace(&mut self.depot, depot);
+        handovers.retain(|&(_, sequence)| !self.is_undone(sequence));
+        handovers.iter().rev().for_each(|(handover, sequence)| self.refund_handover(*sequence, handover));
+        self.depot = submitting_depot;
+        if let Some(&(_, last_sequence)) = handovers.last() {
+            let UndoneEntries(mut ranges) = self.transaction.get(depot).unwrap_or_default();
+            ranges.push(first_sequence..last_sequence + 1);
+            self.transaction.put(depot, &UndoneEntries(ranges));
+        }
+        let has_marked_card = self.mark_replacements_undone(&mut replaced_cards);
+        if handovers.is_empty() && changes.is_empty() && !has_marked_card && replaced_cards.is_empty() {
+            return Err(AdminError::Invalid(format!(
+                "depot {depot} has changed no household from its entry {first_sequence} on"
+            )));
+        }
+        self.undo_changes(changes, false);
+        replaced_cards.into_iter().for_each(|card| self.withdraw_replacements(card));
+        Ok(())
+    }
+
+    /// Fails if the undo log of `depot` may have lost a record from `first_sequence` on.
+    fn check_undo_log_start(&self, depot: NodeIndex, first_sequence: u64) -> Result<(), AdminError> {
+        let has_evicted = self.transaction.get::<DepotRecord>(depot).is_some_and(|record| record.undo_log_start > 0);
+        // The reversal of an old entry leaves a record below those that were evicted.
+        let first_record = self.scan_undo_log(depot).find(|(_, record)| !matches!(record, UndoRecord::Reversed { .. }));
+        let oldest_sequence = first_record.map_or(u64::MAX, |(sequence, _)| sequence);
+        if has_evicted && oldest_sequence > first_sequence {
+            return Err(AdminError::Invalid(format!(
+                "the ledger tells the entries of depot {depot} apart only from its entry {oldest_sequence} on; use --since"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Marks the replacements of `old_cards` as undone, and leaves the cards to which their households return in
+    /// `old_cards`. Returns whether a mark is new.
+    fn mark_replacements_undone(&mut self, old_cards: &mut Vec<CardNumber>) -> bool {
+        let mut is_changed = false;
+        for &card in old_cards.iter() {
+            let origin = self.get_replacement_origin(card);
+            is_changed |= !origin.is_undone;
+            self.transaction.put(card, &ReplacementOrigin { is_undone: true, ..origin });
+        }
+        let find_card = |&card| self.find_first_undone_card(self.find_current_card(card));
+        *old_cards = old_cards.iter().filter_map(find_card).collect();
+        is_changed
+    }
+
+    fn is_undone(&self, sequence: u64) -> bool {
+        let UndoneEntries(ranges) = self.transaction.get(self.depot).unwrap_or_default();
+        ranges.iter().any(|range| range.contains(&sequence))
     }
 
     /// Keeps a correction of the date from restoring what `depots` booked from `since` on, and a dated operation undid.
@@ -104,12 +168,14 @@ impl Executor<'_> {
         }
     }
 
-    /// Returns whether officers have already returned what the depot's entry `sequence` of `date` added to a sum.
+    /// Returns whether officers have already returned what the depot's entry `sequence` of `date` charged, either by its
+    /// number or out of a sum.
     pub fn is_refunded(&self, household: &Household, sequence: u64, line: &IssuedLine, date: Date) -> bool {
         let RefundedRanges(ranges) = self.transaction.get(self.depot).unwrap_or_default();
         let corrected_date = self.correct_line_date(line, date);
         ranges.iter().any(|&(since, end_sequence)| corrected_date >= since && sequence < end_sequence)
             && self.is_in_mixed_sum(household, line, date)
+            || self.is_undone(sequence)
     }
 
     fn correct_line_date(&self, line: &IssuedLine, date: Date) -> Date {

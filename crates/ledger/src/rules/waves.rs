@@ -58,10 +58,17 @@ impl Executor<'_> {
         self.committee.get_link_depots().iter().filter(is_ready).collect()
     }
 
+    /// A wave whose depots are all ready takes no spare member away, so it may enter a small ledger that has none.
+    pub(crate) fn count_required_ready(&self) -> usize {
+        let ready_depots = self.list_ready_depots();
+        let lacks_joining_depot = self.committee.joining_depots().iter().any(|depot| !ready_depots.contains(depot));
+        self.committee.count_required_ready((self.has_version_5_rules() && lacks_joining_depot).into())
+    }
+
     /// Makes the joining depots members from the next height, if this block's reports show that enough are ready.
     pub fn admit_ready_wave(&mut self) {
         let has_report = self.transaction.scan_writes::<ReadinessReport>(0..=NodeIndex::MAX).next().is_some();
-        if !has_report || self.list_ready_depots().len() < self.committee.count_required_ready() {
+        if !has_report || self.list_ready_depots().len() < self.count_required_ready() {
             return;
         }
         self.delete_readiness_reports();

@@ -17,6 +17,25 @@ pub(crate) struct BundleRecord {
     pub dropped_nonces: Vec<u64>,
 }
 
+/// A bundle of several operations that was scheduled, identified by its first nonce. It is never deleted, as a [`BundleRecord`] is not.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ScheduledBundle {
+    pub nonce_count: u64,
+    /// Whether its first operation failed when it was last due.
+    pub is_dropped: bool,
+}
+
+/// The basis with which officers have read the limit of the scheduled operation with this nonce. A set-back of the date can
+/// schedule the operation again, so it is never deleted.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SignedBasis {
+    pub is_per_household: bool,
+}
+
+/// The numbers of this depot's issues that officers have undone. A reversal refunds none of them again.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct UndoneEntries(pub Vec<std::ops::Range<u64>>);
+
 /// The officers' names by index. An officer beyond the list, or with an empty name, has none.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct OfficerNames(pub Vec<String>);

@@ -4,20 +4,7 @@
 
 use slotledger_crypto::NodeIndex;
 
-use super::{
-    AppliedProposal, BookedTags, BundleRecord, CalendarRecord, CancelledArrivals, CardHash, CardRecord, ChangeId,
-    ChangeLink, ClearedUsages, ClosedShipments, CommitteeChangeCount, Coordinators, CorrectedReport, CountEffects,
-    CountHistory, CountLog, CountRulesStart, DailyChangeCount, DateHistory, DateJumps, DateRecord, Decision,
-    DepotActivity, DepotRecord, DisabledLateIssues, EmptiedLots, ExpiryLog, ExternalChanges, Flag, FormerActivity,
-    FragmentRecord, Globals, HoldLink, HouseholdHold, IndexedCard, ItemHistory, LastCounts, LastMove, LastRestart,
-    LegacyProposalCount, LinkKeyRecord, LotHistory, LotHistoryStart, MergedHousehold, NextChangeId, NextRegisterIndex,
-    OfficerNames, OfflineDepot, OfflineSettings, Overdraws, PrecedingCount, ProvisionalChange, PublicationRecord,
-    PublishedBody, QuotaUsage, ReadinessReport, Reassignment, ReassignmentHeight, RecallDates, RecalledLots, Record,
-    RefundedRanges, ReopenedCard, ReplacedLimits, ReplacementChange, ReplacementOrigin, RescheduledProposal,
-    RetainedShipments, Route, RuleVersion, SaltSeed, ScheduledProposal, Settings, SettledChange, Shipment, Stock,
-    SubmitterName, SuspendedDepot, SuspensionNonces, SystemEntries, UndoRecord, UpgradeRecord, Waybill, WaybillEpochs,
-    WaybillFacts, WaybillRoute,
-};
+use super::*;
 use crate::{CardNumber, Catalog, Committee, ItemIndex, Officers, OperationResult, RegistrationPolicy};
 
 macro_rules! define_tables {
@@ -127,4 +114,7 @@ define_tables! {
     ReplacedLimits: ItemIndex,
     ReassignmentHeight: CardNumber,
     ReopenedCard: CardNumber,
+    ScheduledBundle: u64,
+    UndoneEntries: NodeIndex,
+    SignedBasis: u64,
 }

@@ -15,7 +15,7 @@ use crate::{
 const LINK_KEY: LinkKey = LinkKey([7; 16]);
 
 fn seal_rotation(committee: &Committee) -> LinkKeyRotation {
-    LinkKeyRotation::seal(&LINK_KEY, &create_key(2000), committee)
+    LinkKeyRotation::seal(&LINK_KEY, committee, slotledger_ledger::RULE_VERSION)
 }
 
 fn create_ration_change(household_limit: u64) -> Operation {
@@ -221,7 +221,7 @@ fn pack_that_is_another_spelling_of_a_unit_is_rejected() {
 #[test]
 fn rule_version_1_drops_a_key_for_a_removed_depot_with_the_error_of_its_release() {
     let mut fixture = Fixture::with_legacy_rules();
-    let rotation = seal_rotation(&fixture.ledger.committee().remove_depot(4).unwrap());
+    let rotation = fixture.seal_link_key(&fixture.ledger.committee().remove_depot(4).unwrap());
     fixture.submit_operation(Operation::RemoveDepot { depot: 4, rotation: rotation.clone() }).unwrap();
     let error =
         fixture.submit_operation(Operation::ReplaceKey { depot: 4, key: ProvenKey::new(&create_key(0)), rotation });

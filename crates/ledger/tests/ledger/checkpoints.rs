@@ -148,7 +148,7 @@ fn proof_needs_every_change_of_the_committee_before_it() {
     let (mut fixture, scheme) = (Fixture::new(), Scheme::bls());
     let (genesis_ledger, old_keys) = (fixture.ledger.clone(), [0, 1, 2, 3, 4]);
     let new_committee = genesis_ledger.committee().replace_key(6, create_key(60).public_key()).unwrap();
-    let rotation = LinkKeyRotation::seal(&LinkKey([7; 16]), &create_key(2000), &new_committee);
+    let rotation = LinkKeyRotation::seal(&LinkKey([7; 16]), &new_committee, fixture.ledger.rule_version());
     let key = ProvenKey::new(&create_key(60));
     fixture.submit_operation(Operation::ReplaceKey { depot: 6, key, rotation }).unwrap();
     let change_proof = create_proof(&fixture, *genesis_ledger.header(), &old_keys);

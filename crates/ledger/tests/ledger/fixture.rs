@@ -62,7 +62,7 @@ pub fn count_applied(execution: &Execution) -> u64 {
 }
 
 pub fn seal_link_key(committee: &Committee) -> LinkKeyRotation {
-    LinkKeyRotation::seal(&LinkKey([7; 16]), &create_key(500), committee)
+    LinkKeyRotation::seal(&LinkKey([7; 16]), committee, RULE_VERSION)
 }
 
 #[derive(Clone)]
@@ -157,13 +157,17 @@ impl Fixture {
         self.ledger.get_household(card).allowances.remove(0)
     }
 
+    pub fn seal_link_key(&self, committee: &Committee) -> LinkKeyRotation {
+        LinkKeyRotation::seal(&LinkKey([7; 16]), committee, self.ledger.rule_version())
+    }
+
     pub fn suspend_depots(&mut self, depots: &[NodeIndex]) -> Result<(), String> {
-        let rotation = seal_link_key(&self.ledger.committee().suspend_depots(depots).unwrap());
+        let rotation = self.seal_link_key(&self.ledger.committee().suspend_depots(depots).unwrap());
         self.submit_operation(Operation::SuspendDepots { depots: depots.into(), rotation })
     }
 
     pub fn resume_depots(&mut self, depots: &[DepotWeight]) -> Result<(), String> {
-        let rotation = seal_link_key(&self.ledger.committee().resume_depots(depots).unwrap());
+        let rotation = self.seal_link_key(&self.ledger.committee().resume_depots(depots).unwrap());
         self.submit_operation(Operation::ResumeDepots { depots: depots.into(), rotation })
     }
 
@@ -295,6 +299,10 @@ impl Fixture {
     }
 
     pub fn advance_date(&mut self, date: &str) {
-        self.report_date(0..DEPOT_COUNT, date);
+        let members = self.ledger.committee().members();
+        let report = Entry::DateReport(DateReport::Calendar { date: parse_date(date) });
+        self.commit_entries(
+            (0..DEPOT_COUNT).filter(|&depot| members.contains(depot)).map(|depot| (depot, report.clone())),
+        );
     }
 }

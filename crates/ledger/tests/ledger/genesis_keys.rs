@@ -78,7 +78,7 @@ fn officers_cannot_introduce_the_negation_of_a_key() {
     let mut fixture = Fixture::new();
     let key = create_negated_key(0);
     let committee = fixture.ledger.committee().add_depot(key.public_key).unwrap();
-    let rotation = LinkKeyRotation::seal(&LinkKey([1; 16]), &create_key(50), &committee);
+    let rotation = LinkKeyRotation::seal(&LinkKey([1; 16]), &committee, fixture.ledger.rule_version());
     for operation in [
         Operation::AddDepot { key, rotation },
         Operation::SetOfficers { threshold: 2, keys: vec![create_proven_key(0), key] },

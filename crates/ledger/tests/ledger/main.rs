@@ -33,6 +33,7 @@ mod lot_holds;
 mod messages;
 mod offline_counter;
 mod offline_order;
+mod operation_paths;
 mod periods;
 mod physical_stock;
 mod rations;

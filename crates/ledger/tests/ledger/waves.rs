@@ -75,22 +75,22 @@ fn wave_enters_at_once_when_more_than_f_members_find_enough_depots_ready() {
     fixture.assert_applied(24, create_issue(1, 5));
 }
 
-/// Depot 7 runs only before a power cut, and depot 8 only after it, so the required 7 depots never run together.
+/// Depot 7 runs only before a power cut, and depot 8 only after it, so the required 8 depots never run together.
 #[test]
 fn report_from_before_a_restart_admits_no_wave() {
     let mut fixture = Fixture::new();
     fixture.add_depots(7..10);
     let commit_reports = |fixture: &mut Fixture, reporters: Range<u16>, joining_depot: u16| {
-        let ready_depots = NodeSet::from_iter((0..5).chain([joining_depot]));
+        let ready_depots = NodeSet::from_iter((0..6).chain([joining_depot]));
         let create_report =
             |depot| (depot, fixture.ledger.create_readiness_report(depot, ready_depots).unwrap().decode());
         fixture.commit_entries(Vec::from_iter(reporters.map(create_report)));
     };
     commit_reports(&mut fixture, 0..7, 7);
-    fixture.commit_entries(Vec::from_iter((0..5).map(|depot| (depot, Entry::Boot(Boot { boot_id: 1 })))));
+    fixture.commit_entries(Vec::from_iter((0..6).map(|depot| (depot, Entry::Boot(Boot { boot_id: 1 })))));
     commit_reports(&mut fixture, 0..3, 8);
     let wave = fixture.ledger.get_wave().expect("the wave has entered");
-    assert_eq!((wave.ready_depots, wave.required_count), (NodeSet::from_iter((0..5).chain([8])), 7));
+    assert_eq!((wave.ready_depots, wave.required_count), (NodeSet::from_iter((0..6).chain([8])), 8));
 }
 
 #[test]
@@ -107,7 +107,8 @@ fn officers_change_a_wave_and_the_members_report_again() {
         fixture.submit_operation(Operation::RemoveDepot { depot, rotation }).unwrap();
     }
     assert!(fixture.resume_depots(&[DepotWeight { depot: 8, weight: 1 }]).unwrap_err().contains("not suspended"));
-    assert_eq!(fixture.report_readiness(0..7, 7), 10);
+    assert_eq!(fixture.report_readiness(0..7, 7), 7);
+    assert_eq!(fixture.report_readiness(0..7, 8), 10);
     assert_eq!(fixture.ledger.get_depots()[11].status, DepotStatus::Removed);
 }
 
@@ -127,4 +128,27 @@ fn nothing_else_makes_a_depot_joining() {
         fixture.ledger.create_readiness_report(0, NodeSet::full(9)).unwrap()
     };
     assert!(fixture.ledger.resolve_request(&fixture.ledger.describe_entry(&report)).is_err());
+}
+
+#[test]
+fn wave_leaves_a_ledger_that_had_a_spare_member_with_one() {
+    for (founder_count, depot_count) in (4..=12).flat_map(|founders| (founders + 1..=16).map(move |it| (founders, it)))
+    {
+        let mut fixture = Fixture::with_depot_count(founder_count);
+        fixture.add_depots(founder_count..depot_count);
+        let mut ready_counts = usize::from(founder_count)..=usize::from(depot_count);
+        let has_entered = |&count: &usize| fixture.report_readiness(0..founder_count, count) > founder_count.into();
+        let ready_count = ready_counts.find(has_entered).unwrap();
+        assert!(ready_count > fixture.ledger.committee().quorum(), "{founder_count} founders of {depot_count}");
+    }
+}
+
+#[test]
+fn wave_that_is_wholly_ready_enters_a_ledger_without_a_spare_member() {
+    let mut fixture = Fixture::with_depot_count(4);
+    fixture.add_depots(4..5);
+    let create_report =
+        |depot| (depot, fixture.ledger.create_readiness_report(depot, (1..5).collect()).unwrap().decode());
+    fixture.commit_entries(Vec::from_iter((1..4).map(create_report)));
+    assert_eq!(fixture.ledger.committee().members().len(), 5);
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use slotledger_crypto::{Digest, LinkKey, NodeIndex, PublicKey, SecretKey, open_link_key};
+use slotledger_crypto::{Digest, LinkKey, NodeIndex, PublicKey, SecretKey};
 use slotledger_ledger::{Committee, Ledger};
 
 use crate::cipher::{Cipher, KeyId};
@@ -71,7 +71,7 @@ impl Keyring {
 
     /// Opens the node's envelope in `ledger`, if its epoch is after `known_epoch`. Returns the epoch and the key's identifier.
     pub fn open_envelope(&mut self, ledger: &Ledger, known_epoch: u32) -> Option<(u32, KeyId)> {
-        let (height, envelope) = ledger.get_link_key_envelope(self.own_index)?;
+        let (height, _) = ledger.get_link_key_envelope(self.own_index)?;
         let epoch = u32::try_from(height).unwrap_or(u32::MAX);
         // Before its own key is committed, a replacement node would open the envelope of its predecessor.
         if epoch <= known_epoch
@@ -79,7 +79,14 @@ impl Keyring {
         {
             return None;
         }
-        let cipher = Cipher::new(&self.chain_id, open_link_key(&envelope, &self.secret_key));
+        let link_key = ledger.open_link_key(&self.secret_key)?.unwrap_or_else(|error| {
+            tracing::warn!(
+                epoch,
+                "the envelopes of the link key are false, so the key in use is no secret; propose rotate-link-key"
+            );
+            error.substitute_key
+        });
+        let cipher = Cipher::new(&self.chain_id, link_key);
         let key_id = cipher.key_id;
         self.ciphers.insert(Source::Ledger, cipher);
         Some((epoch, key_id))

@@ -58,6 +58,20 @@ fn restart_during_a_second_rotation_keeps_the_quorum() {
 }
 
 #[test]
+fn members_hear_each_other_after_a_rotation_with_false_envelopes() {
+    for (false_count, seed) in [1, 3, 4, 7].into_iter().zip(list_seeds(4)) {
+        let mut network = start_network(7, seed);
+        network.history.rotate_key_falsely(false_count);
+        complete_rotation(&mut network);
+        network.run_for(20 * SECOND_US);
+        (0..7).for_each(|index| restart_node(&mut network, index));
+        network.history.rotate_key();
+        network.commit_history(0);
+        wait_until_caught_up(&mut network, 120);
+    }
+}
+
+#[test]
 fn rotation_that_only_one_node_committed_before_a_power_cut_completes() {
     for (node_count, seed) in list_seeds(10).map(|seed| (4, seed)).chain(list_seeds(2).map(|seed| (31, seed))) {
         let mut network = start_network(node_count, seed);

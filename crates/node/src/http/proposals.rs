@@ -4,7 +4,7 @@ use axum::body::Body;
 use axum::extract::State;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{AtHeight, PendingProposals, ProposalPrediction};
-use slotledger_ledger::{MAX_OPERATION_BYTES, Proposal};
+use slotledger_ledger::{MAX_BUNDLE_OPERATIONS, MAX_OPERATION_BYTES, Proposal};
 use tokio::sync::Mutex;
 
 use super::extract::{JsonObject, QueryParameters, SharedState, read_body};
@@ -87,7 +87,11 @@ pub(super) async fn predict_proposal(
             true => body.parse_fields::<Proposals>()?.proposals,
             false => vec![body.parse_fields()?],
         };
-        Ok::<_, Problem>(ledger.predict_proposals(depot, &proposals))
+        let result = ledger.predict_proposals(depot, &proposals);
+        ledger
+            .check_envelopes(proposals.get(..MAX_BUNDLE_OPERATIONS).unwrap_or(&proposals), &shared.secret_key)
+            .map_err(Problem::unprocessable)?;
+        Ok::<_, Problem>(result)
     };
     let result = tokio::task::spawn_blocking(predict_result).await.map_err(Problem::unavailable)??;
     Ok(snapshot.create_reply(ProposalPrediction { error: result.err().map(|error| error.to_string()) }))

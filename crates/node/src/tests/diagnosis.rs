@@ -6,7 +6,7 @@ use slotledger_http_api::{DepotCondition, NodeStatus};
 use slotledger_ledger::{Genesis, Ledger, LinkKeyRotation, Operation};
 
 use super::cluster::{Cluster, get_today};
-use super::fixture::{Depot, RunningNode, create_key, create_parameters, wait_until};
+use super::fixture::{Depot, RunningNode, create_parameters, wait_until};
 use crate::diagnosis::{diagnose_depots, explain_state};
 
 #[test]
@@ -37,7 +37,8 @@ fn deaf_evicted_and_incompatible_depots_are_named_instead_of_jamming() {
     depot.ledger = Ledger::new(&Genesis::from_parameters(create_parameters(9)).unwrap());
     for index in [7, 8] {
         let committee = depot.ledger.committee().remove_depot(index).unwrap();
-        let rotation = LinkKeyRotation::seal(&depot.config.load_link_key().unwrap(), &create_key(99), &committee);
+        let rotation =
+            LinkKeyRotation::seal(&depot.config.load_link_key().unwrap(), &committee, slotledger_ledger::RULE_VERSION);
         depot.append_block(vec![(0, depot.encode_operation(Operation::RemoveDepot { depot: index, rotation }))]);
     }
     let create_peer =

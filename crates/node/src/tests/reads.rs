@@ -329,7 +329,7 @@ fn read_entry_after_eviction(create_operation: impl FnOnce(&Committee) -> Operat
 }
 
 fn seal_link_key(committee: &Committee) -> LinkKeyRotation {
-    LinkKeyRotation::seal(&LinkKey([7; 16]), &create_key(2000), committee)
+    LinkKeyRotation::seal(&LinkKey([7; 16]), committee, slotledger_ledger::RULE_VERSION)
 }
 
 #[test]

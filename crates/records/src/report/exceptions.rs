@@ -357,6 +357,8 @@ fn get_card(operation: &Operation) -> Option<Card> {
             Some(changes[0].household)
         }
         Operation::RestoreAllowance { card, .. }
+        | Operation::RestoreDatedAllowance { card, .. }
+        | Operation::SuspendCard { card }
         | Operation::RestoreCard { card }
         | Operation::Update(Update::RegisterHouseholds { card, .. } | Update::ResizeHousehold { card, .. })
         | Operation::ClearHomeDepot { card } => Some(*card),

@@ -27,13 +27,14 @@ impl History {
     pub fn read(scanner: &Scanner<impl Read + Seek>) -> Result<Self, ArchiveError> {
         let segments = scanner.archive.segments();
         let mut entries = scanner.collect(0..segments.len(), Some(&may_have_event), |committed, entries| {
-            let &CommittedEntry { position, depot, ref entry, is_applied, movements, .. } = committed;
+            let &CommittedEntry { position, depot, get_sequence, ref entry, is_applied, movements, .. } = committed;
             let is_event = entry.may_affect_register() || matches!(entry, Entry::Reverse(_)) && movements.is_empty();
             if is_applied && is_event {
                 let time = (position.height, position.index);
                 entries.push(RegisterEntry {
                     time,
                     depot,
+                    sequence: get_sequence(),
                     entry: entry.clone(),
                     authorization: None,
                     target_time: None,

@@ -206,5 +206,5 @@ impl<W: Write> Chain<W> {
 }
 
 fn create_rotation(committee: &Committee) -> LinkKeyRotation {
-    LinkKeyRotation::seal(&LinkKey([7; 16]), &create_key(2000), committee)
+    LinkKeyRotation::seal(&LinkKey([7; 16]), committee, slotledger_ledger::RULE_VERSION)
 }

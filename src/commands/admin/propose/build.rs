@@ -3,13 +3,13 @@
 use std::num::NonZeroU8;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::{Map, Value, json};
 use slotledger_ceremony::files::read_json;
 use slotledger_client::Client;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{
-    AdminError, AdminView, BUNDLE_RULE_VERSION, Card, CardStatus, Catalog, CurrentSettings, DepotWeight,
+    AdminError, AdminView, BUNDLE_RULE_VERSION, Card, CardStatus, Catalog, CurrentSettings, Date, DepotWeight,
     FIRST_RULE_VERSION, HouseholdView, NewDepot, Operation, Proposal, ProvenKey, Quantity, UPDATE_RULE_VERSION, Update,
 };
 
@@ -22,6 +22,7 @@ pub fn build_operation(
     change: Change,
     client: &Client,
     is_scheduled: bool,
+    effective_date: Option<Date>,
     draft: &mut Draft,
 ) -> anyhow::Result<Operation> {
     let catalog = client.get_catalog()?;
@@ -49,7 +50,17 @@ pub fn build_operation(
         );
         Ok(depot)
     };
+    let select_supported = |operation: Operation| match operation.get_rule_version() <= view.rule_version {
+        true => operation,
+        false => operation.to_unconditional(),
+    };
     let operation = match change {
+        // A scheduled suspension, or one of a card that is replaced already, can only mean the household.
+        Change::SetHousehold { card, size: Some(0), home_depot: None }
+            if !is_scheduled && fetch_registered_household(client, card)?.is_some_and(|it| it.card == card) =>
+        {
+            select_supported(Operation::SuspendCard { card })
+        }
         Change::SetItem { file } => read_item_change(&file, &catalog)?,
         Change::SetRation { item, limit: None, period_days: None, period_months: None, per: None } => {
             Operation::SetRation { item: find_item(&item)?.code.clone(), household_limit: None, period_days: None }
@@ -100,7 +111,13 @@ pub fn build_operation(
             ensure!(fetch_household(client, card)?.card != card, "card {card} is not replaced");
             Operation::RestoreCard { card }
         }
-        Change::UndoDepots { depots, since } => Operation::UndoDepots { depots: find_depots(&depots)?, since },
+        Change::UndoDepots { depots, since, after_sequence } => match (find_depots(&depots)?, since, after_sequence) {
+            (depots, Some(since), _) => Operation::UndoDepots { depots, since },
+            (depots, _, Some(sequence)) if depots.len() == 1 => {
+                Operation::UndoEntries { depot: depots[0], first_sequence: sequence.saturating_add(1) }
+            }
+            _ => bail!("--after-sequence takes one depot; add each further one with --then"),
+        },
         Change::SetLateIssues { is_enabled, max_age_days, max_monthly_count, home_depot_only } => {
             ensure!(
                 is_enabled || (max_age_days, max_monthly_count, home_depot_only) == (None, None, None),
@@ -142,7 +159,11 @@ pub fn build_operation(
         }
         Change::SetRegisterRequired { is_required } => Operation::SetRegisterRequired(is_required),
         Change::RestoreAllowance { card, item } => {
-            Operation::RestoreAllowance { card, item: find_item(&item)?.code.clone() }
+            let date = effective_date.unwrap_or_default().max(client.get_status()?.date);
+            let (item, allowances) = (find_item(&item)?.code.clone(), fetch_household(client, card)?.allowances);
+            let allowance = allowances.into_iter().find(|allowance| allowance.item == item && !is_scheduled);
+            let charge = allowance.and_then(|allowance| Some((allowance.used, allowance.last_collection?)));
+            select_supported(Operation::RestoreDatedAllowance { card, item, date, charge })
         }
         Change::RecallLot { item, lot } => Operation::RecallLot { item: find_item(&item)?.code.clone(), lot },
         Change::ReleaseLot { item, lot } => Operation::ReleaseLot { item: find_item(&item)?.code.clone(), lot },

@@ -86,9 +86,12 @@ pub enum Change {
     UndoDepots {
         #[arg(required = true)]
         depots: Vec<String>,
-        /// The first date to undo
-        #[arg(long, value_name = "YYYY-MM-DD")]
-        since: Date,
+        /// The first date to undo, with all entries of that date
+        #[arg(long, value_name = "YYYY-MM-DD", required_unless_present = "after_sequence")]
+        since: Option<Date>,
+        /// The number of the depot's last entry that stands
+        #[arg(long, value_name = "NUMBER", conflicts_with = "since")]
+        after_sequence: Option<u64>,
     },
     /// Enable, cap or disable late issues; an omitted option keeps its value
     SetLateIssues {

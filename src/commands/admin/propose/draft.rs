@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use slotledger_ceremony::files::{Access, create_file, format_json};
 use slotledger_ceremony::{LinkKeyOrigin, SealedLinkKey};
 use slotledger_client::Client;
-use slotledger_crypto::{Digest, LinkKey, NodeIndex, SecretKey};
+use slotledger_crypto::{Digest, LinkKey, NodeIndex};
 use slotledger_ledger::{BUNDLE_RULE_VERSION, Committee, DepotWeight, LinkKeyRotation, Operation};
 
 use crate::commands::admin::preconditions::fetch_committee;
@@ -14,6 +14,7 @@ use crate::output::print_diagnostic;
 pub struct Draft {
     pub committee: Committee,
     pub suspended_depots: Vec<DepotWeight>,
+    rule_version: u32,
     /// It is absent under rule versions whose nodes may not read it.
     origin: Option<LinkKeyOrigin>,
     /// The last link key that the operations seal.
@@ -30,13 +31,20 @@ impl Draft {
         let origin = Some(LinkKeyOrigin { committee_hash: committee.hash(), depot_names });
         let (origin, suspended_depots) =
             (origin.filter(|_| view.rule_version >= BUNDLE_RULE_VERSION), view.suspended_depots);
-        Ok(Self { committee, suspended_depots, origin, link_key: None, link_key_paths: Vec::new() })
+        Ok(Self {
+            committee,
+            suspended_depots,
+            rule_version: view.rule_version,
+            origin,
+            link_key: None,
+            link_key_paths: Vec::new(),
+        })
     }
 
     /// Seals a new link key to `committee`. Each operation has its own, because a later one may evict a member.
     pub fn rotate_link_key(&mut self, committee: Committee, path: Option<&Path>) -> LinkKeyRotation {
         let link_key = LinkKey(rand::random());
-        let rotation = LinkKeyRotation::seal(&link_key, &SecretKey::from_seed(&rand::random()), &committee);
+        let rotation = LinkKeyRotation::seal(&link_key, &committee, self.rule_version);
         self.link_key = Some((link_key, SealedLinkKey::new(committee, rotation.clone())));
         self.link_key_paths.extend(path.map(PathBuf::from).filter(|path| !self.link_key_paths.contains(path)));
         rotation

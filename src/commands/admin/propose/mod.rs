@@ -22,7 +22,7 @@ use self::{
     warnings::collect_warnings,
 };
 use super::documents::ProposalFile;
-use super::preconditions::{check_prediction, check_quorum, fetch_chain_id};
+use super::preconditions::{check_draft, check_quorum, fetch_chain_id};
 use crate::connection::ConnectionArguments;
 use crate::output::print_diagnostic;
 
@@ -41,7 +41,7 @@ pub struct Arguments {
     /// The first date that the change governs
     #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "effective_height")]
     effective_date: Option<Date>,
-    /// A further change that the same approvals cover, such as "undo-depots 3 --since 2027-03-01"
+    /// A further change that the same approvals cover, such as "undo-depots 3 --after-sequence 8120"
     #[arg(long = "then", value_name = "CHANGE", value_parser = Change::parse_text)]
     further_changes: Vec<Change>,
     /// Print the proposal as JSON
@@ -61,8 +61,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let effective_height = effective_date.map(Proposal::encode_effective_date).or(effective_height);
     let (mut draft, mut operations) = (Draft::fetch(&client)?, Vec::new());
     for change in [change].into_iter().chain(further_changes) {
-        let operation =
-            build_operation(change, &client, effective_height.is_some_and(|height| height > 0), &mut draft)?;
+        let operation = build_operation(
+            change,
+            &client,
+            effective_height.is_some_and(|height| height > 0),
+            effective_date,
+            &mut draft,
+        )?;
         if let Some(date) = effective_date {
             check_effective_date(&operation, date, client.get_status()?.date, &client.get_catalog()?)?;
         }
@@ -118,7 +123,7 @@ fn create_proposal_file(
         "--then needs rule version {BUNDLE_RULE_VERSION}, which starts once a quorum of the depots has upgraded"
     );
     for signed_together in proposals.chunks(if is_bundle { proposals.len() } else { 1 }) {
-        check_prediction(client, signed_together)?;
+        check_draft(client, signed_together)?;
         check_quorum(client, signed_together)?;
     }
     for proposal in &proposals {

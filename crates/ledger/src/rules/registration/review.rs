@@ -125,7 +125,7 @@ impl Executor<'_> {
 
     /// Undoes `changes` and those that depend on them, the latest first. With `suspends_cards`, the new cards of `changes`
     /// are suspended.
-    fn undo_changes(&mut self, changes: BTreeMap<ChangeId, MemberChange>, suspends_cards: bool) {
+    pub(in crate::rules) fn undo_changes(&mut self, changes: BTreeMap<ChangeId, MemberChange>, suspends_cards: bool) {
         let (mut unvisited, mut closure) = (changes.clone(), Vec::new());
         while let Some((id, change)) = unvisited.pop_first() {
             unvisited.extend(self.iter_dependents(id, change));

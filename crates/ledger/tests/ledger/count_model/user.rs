@@ -62,7 +62,7 @@ impl History {
         let (depot, mut request) = (document.depot, self.complete_request(&document));
         for _ in 0..MAX_QUESTION_COUNT {
             let result = match self.profile.rule_version {
-                4 => self.valley.prepare_entry(depot, &request),
+                4.. => self.valley.prepare_entry(depot, &request),
                 _ => Ok(self.valley.fixture.resolve_request(request.clone())),
             };
             let sequence = self.valley.get_next_sequence(depot);

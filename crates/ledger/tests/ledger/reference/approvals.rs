@@ -122,6 +122,9 @@ impl Comparison {
         self.approvals.decisions[published.decision_count..].contains(&Some(self.name_subject(operation)))
             || published.labels != Labels::collect([operation], catalog)
             || has_period_ended
+            || matches!(operation, Operation::UndoDepots { depots, .. } if self.model.members.contains(&depots[0])
+                && self.approvals.decisions[published.decision_count..].contains(&Some(format!("member {}", depots[0]))))
+            || operation.list_evicted_depots().contains(&published.publication.publisher)
             || !self.model.is_size_current(operation, published.decision_count as u64, false)
     }
 

@@ -138,7 +138,8 @@ impl Comparison {
             members.len() + joining_depots.len(),
         );
         let max_faulty = (count - 1) / 3;
-        if 2 * ready_count.saturating_sub(max_faulty / 4) > count + max_faulty {
+        let min_margin = joining_depots.iter().any(|&it| usize::from(it) >= ready_end).into();
+        if 2 * ready_count.saturating_sub((max_faulty / 4).max(min_margin)) > count + max_faulty {
             members.append(joining_depots);
         }
         assert_eq!(member_count, members.len());

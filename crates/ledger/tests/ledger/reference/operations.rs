@@ -166,6 +166,9 @@ impl Model {
             Operation::ConfirmHouseholds(references) => self.review_changes(&references, Some(nonce))?,
             Operation::RevokeHouseholds(references) => self.review_changes(&references, None)?,
             Operation::Update(update) => unreachable!("the generator does not produce {update:?}"),
+            Operation::RestoreDatedAllowance { .. } | Operation::SuspendCard { .. } | Operation::UndoEntries { .. } => {
+                unreachable!("the generator does not produce {operation:?}")
+            }
             Operation::CancelScheduled { nonce, effective_height } => {
                 let is_named = |&(date, other): &(Date, u64), _: &mut Operation| {
                     (Proposal::encode_effective_date(date), other) == (effective_height, nonce)

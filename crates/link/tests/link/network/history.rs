@@ -2,8 +2,8 @@
 
 use slotledger_crypto::{LinkKey, NodeIndex, Scheme, SecretKey};
 use slotledger_ledger::{
-    Batch, Block, Category, Committee, Genesis, GenesisParameters, Item, Ledger, LinkKeyRotation, Officers, Operation,
-    Proposal, ProvenKey,
+    Batch, Block, Category, Committee, EncodedEntry, Genesis, GenesisParameters, Item, Ledger, LinkKeyRotation,
+    Officers, Operation, Proposal, ProvenKey, RULE_VERSION,
 };
 
 const OFFICER_SEED: u16 = 1000;
@@ -67,13 +67,27 @@ impl History {
 
     /// Appends a rotation back to `link_key`, which only a liar's private ledger would have.
     pub fn rotate_to_key(&mut self, link_key: &LinkKey) {
-        let rotation = LinkKeyRotation::seal(link_key, &create_secret_key(3000), self.committee());
+        let rotation = LinkKeyRotation::seal(link_key, self.committee(), self.ledgers[self.height()].rule_version());
         self.append_operation(Operation::RotateLinkKey { rotation });
+    }
+
+    /// Starts the latest rules, and appends a rotation in which the first `false_count` envelopes hold other keys.
+    pub fn rotate_key_falsely(&mut self, false_count: usize) {
+        let mut ledger = self.ledgers[self.height()].clone();
+        let create_batch =
+            |depot| Batch { depot, entries: vec![EncodedEntry::announce_rule_version(RULE_VERSION as u8)] };
+        let batches = ledger.committee().members().iter().map(create_batch).collect();
+        ledger.apply(ledger.execute(&Block { height: ledger.height() + 1, batches }).unwrap());
+        self.ledgers.push(ledger);
+        let mut bytes = postcard::to_stdvec(&self.create_rotation(self.committee())).unwrap();
+        let start = bytes.len() - 16 * self.committee().node_count();
+        bytes[start..][..16 * false_count].iter_mut().zip(1..).for_each(|(byte, mask)| *byte ^= mask);
+        self.append_operation(Operation::RotateLinkKey { rotation: postcard::from_bytes(&bytes).unwrap() });
     }
 
     fn create_rotation(&self, committee: &Committee) -> LinkKeyRotation {
         let height = self.height() + 1;
-        LinkKeyRotation::seal(&get_link_key(height), &create_secret_key(2000 + height as u16), committee)
+        LinkKeyRotation::seal(&get_link_key(height), committee, self.ledgers[self.height()].rule_version())
     }
 
     fn append_operation(&mut self, operation: Operation) {

@@ -1,0 +1,387 @@
+//! An operation has one result, whether officers approve it by radio, sign a file or schedule it.
+
+use serde_json::{Value, json};
+use slotledger_crypto::{LinkKey, NodeIndex};
+use slotledger_ledger::{
+    Bundle, Card, ChangeReference, DepotWeight, Ledger, LinkKeyRotation, NewDepot, Operation, OperationResult,
+    Proposal, ProvenKey, RULE_VERSION,
+};
+use strum::VariantNames;
+
+use crate::{
+    fixture::{Fixture, create_issue, create_lot_receive, create_officer_key, create_reverse, seal_link_key},
+    workload::create_key,
+};
+
+const PUBLISHER: NodeIndex = 4;
+const SUSPENDED_DEPOT: NodeIndex = 6;
+/// Rice has periods of 30 days.
+const DELAYS_DAYS: [u16; 3] = [0, 1, 13];
+const PROPOSAL_DAY: u16 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Path {
+    Radio,
+    File,
+    Schedule,
+}
+
+impl Fixture {
+    fn get_result(&self, nonce: u64) -> Result<(), String> {
+        let results = self.ledger.get_admin_view().results;
+        let OperationResult { error, .. } = results.into_iter().find(|result| result.nonce == nonce).unwrap();
+        error.map_or(Ok(()), Err)
+    }
+
+    /// Proposes `operations` now, and lets them apply after `pass_time`. Returns the result of each.
+    fn decide_later(&mut self, path: Path, operations: &[Operation], pass_time: impl Fn(&mut Self)) -> Vec<bool> {
+        let mut bundle = self.create_bundle(json!(operations));
+        let result = match path {
+            Path::Radio => {
+                let publication = self.publish_bundle(PUBLISHER, &bundle).unwrap();
+                pass_time(self);
+                (0..2).try_for_each(|officer| self.submit_message(0, &self.sign_approval(&publication, officer)))
+            }
+            Path::File => {
+                pass_time(self);
+                self.submit_message(0, &self.sign_bundle(&bundle))
+            }
+            Path::Schedule => {
+                bundle.effective_height = self.ledger.height() + 40;
+                let result = self.submit_message(0, &self.sign_bundle(&bundle));
+                pass_time(self);
+                while self.ledger.height() < bundle.effective_height {
+                    self.commit_entries([]);
+                }
+                result
+            }
+        };
+        let is_applied = |nonce| result.is_ok() && self.get_result(nonce).is_ok();
+        (bundle.nonce..).take(operations.len()).map(is_applied).collect()
+    }
+}
+
+fn parse_operation(operation: Value) -> Operation {
+    serde_json::from_value(operation).unwrap()
+}
+
+/// Returns a ledger in which each operation of [`list_operations`] has something to change.
+fn create_used_ledger() -> Fixture {
+    let mut fixture = Fixture::new();
+    let lines = [1, 2, 3].map(|card| json!({"card": card, "size": 2, "home_depot": 1}));
+    fixture.apply_operation(json!({"register_households": lines}));
+    fixture.apply_operation(json!({"update": {"set_registration": {"is_enabled": true}}}));
+    fixture.apply_operation(json!({"recall_lot": {"item": "amoxicillin", "lot": "A1"}}));
+    fixture.schedule_operation(300, json!({"set_register_required": false}));
+    fixture.advance_days(PROPOSAL_DAY);
+    fixture.assert_applied(1, create_lot_receive("A2", Some("2030-01-01")));
+    fixture.assert_applied(1, create_issue(1, 100));
+    fixture.assert_applied(1, json!({"kind": "replace_card", "household": 2, "new_card": 22}));
+    fixture.assert_applied(1, json!({"kind": "register", "household": 9, "size": 3}));
+    fixture.suspend_depots(&[SUSPENDED_DEPOT]).unwrap();
+    fixture
+}
+
+fn list_operations(ledger: &Ledger) -> Vec<Operation> {
+    let (committee, today, key) = (ledger.committee(), ledger.date(), ProvenKey::new(&create_key(50)));
+    let officer_keys = [3, 4].map(|index| ProvenKey::new(&create_officer_key(index)));
+    let changes = vec![ChangeReference { id: 0, household: Card::Number(9), size: 3, source: None }];
+    let resumed_depots = vec![DepotWeight { depot: SUSPENDED_DEPOT, weight: 1 }];
+    let Proposal { nonce, effective_height, .. } = ledger.get_admin_view().scheduled[0];
+    let operations = [
+        json!({"set_item": {"code": "soap", "name": "Soap", "category": "ration", "unit": "bar"}}),
+        json!({"set_ration": {"item": "rice", "household_limit": 40, "period_days": 30}}),
+        json!({"set_recipient": {"code": "clinic-9", "kind": "clinic"}}),
+        json!({"register_households": [{"card": 5, "size": 4}]}),
+        json!({"set_register_required": false}),
+        json!({"restore_dated_allowance": {"card": 1, "item": "rice", "date": today}}),
+        json!({"recall_lot": {"item": "amoxicillin", "lot": "A2"}}),
+        json!({"release_lot": {"item": "amoxicillin", "lot": "A1"}}),
+        json!({"set_date": today.add_days(2)}),
+        json!({"set_officers": {"threshold": 1, "keys": officer_keys}}),
+        json!({"set_named_officers": {"threshold": 1, "keys": officer_keys, "names": ["Ada", "Bo"]}}),
+        json!({"cancel_scheduled": {"nonce": nonce, "effective_height": effective_height}}),
+        json!({"set_weight": {"depot": 2, "weight": 3}}),
+        json!({"move_stock": {"from": SUSPENDED_DEPOT, "to": 0}}),
+        json!({"move_stated_stock": {"from": SUSPENDED_DEPOT, "to": 0, "is_counted": false, "end_sequence": 99}}),
+        json!({"undo_depots": {"depots": [1], "since": today}}),
+        json!({"undo_entries": {"depot": 1, "first_sequence": 0}}),
+        json!({"restore_card": {"card": 2}}),
+        json!({"suspend_card": {"card": 3}}),
+        json!({"clear_home_depot": {"card": 3}}),
+        json!({"set_depot_name": {"depot": 2, "name": "Quarry"}}),
+        json!({"set_late_issues": null}),
+        json!({"set_depot_limits": {"daily_household_count": 10, "daily_replacement_count": 1}}),
+        json!({"update": {"set_ration_basis": {"item": "rice", "is_per_household": true}}}),
+        json!({"set_coordinators": {"depots": [1, 2]}}),
+        json!({"confirm_households": changes}),
+        json!({"revoke_households": changes}),
+    ];
+    let seal = |committee: Result<_, _>| seal_link_key(&committee.unwrap());
+    let changes_of_members = [
+        Operation::RotateLinkKey { rotation: seal_link_key(committee) },
+        Operation::ReplaceKey { depot: 2, key, rotation: seal(committee.replace_key(2, key.public_key)) },
+        Operation::AddDepot { key, rotation: seal(committee.add_depot(key.public_key)) },
+        Operation::AddDepots {
+            depots: vec![NewDepot { key, name: String::new() }],
+            rotation: seal(committee.add_joining_depots(&[key.public_key])),
+        },
+        Operation::RemoveDepot { depot: 2, rotation: seal(committee.remove_depot(2)) },
+        Operation::SuspendDepots { depots: vec![2], rotation: seal(committee.suspend_depots(&[2])) },
+        Operation::ResumeDepots { rotation: seal(committee.resume_depots(&resumed_depots)), depots: resumed_depots },
+    ];
+    operations.into_iter().map(parse_operation).chain(changes_of_members).collect()
+}
+
+/// Returns what clients can read of the settings and households.
+fn describe_ledger(ledger: &Ledger) -> Value {
+    let (view, households) = (ledger.get_admin_view(), [1, 2, 22, 3, 5, 9].map(|card| ledger.get_household(card)));
+    let settings = json!([view.officers, view.scheduled, view.depot_limits, view.suspended_depots]);
+    json!([ledger.catalog(), ledger.committee(), ledger.date(), ledger.get_balances(None), settings, households])
+}
+
+#[test]
+fn every_kind_of_operation_has_one_result_on_every_path_after_any_delay() {
+    let used_ledger = create_used_ledger();
+    let operations = list_operations(&used_ledger.ledger);
+    // Only release 0.4.0 and earlier propose `restore_allowance` without a date.
+    assert_eq!(operations.len(), Operation::VARIANTS.len() - 1, "add the new operation to list_operations");
+    for (operation, delay_days) in operations.iter().flat_map(|it| DELAYS_DAYS.map(|delay_days| (it, delay_days))) {
+        let [radio, file, schedule] = [Path::Radio, Path::File, Path::Schedule].map(|path| {
+            let mut fixture = used_ledger.clone();
+            let results = fixture.decide_later(path, std::slice::from_ref(operation), |it| it.advance_days(delay_days));
+            fixture.assert_applied(0, json!({"kind": "receive", "item": "rice", "quantity": 1}));
+            (results[0], describe_ledger(&fixture.ledger))
+        });
+        assert!(radio.0 || delay_days > 0, "{operation:?} is invalid");
+        assert_eq!(radio, file, "{operation:?} after {delay_days} days");
+        match operation.is_stock_move() || matches!(operation, Operation::UndoEntries { .. }) {
+            true => assert!(!schedule.0, "{operation:?} cannot be scheduled"),
+            false => assert_eq!(radio, schedule, "{operation:?} after {delay_days} days"),
+        }
+    }
+}
+
+#[test]
+fn restored_allowance_grants_no_second_ration_in_a_later_period() {
+    for path in [Path::Radio, Path::File, Path::Schedule] {
+        let mut fixture = create_used_ledger();
+        let operation = json!({"restore_dated_allowance": {"card": 1, "item": "rice", "date": fixture.ledger.date()}});
+        let results = fixture.decide_later(path, &[parse_operation(operation)], |fixture| {
+            fixture.advance_days(10);
+            fixture.assert_applied(1, create_issue(1, 100));
+        });
+        assert_eq!(results, [false], "{path:?}");
+        fixture.assert_rejected(1, create_issue(1, 1), "household_limit");
+    }
+}
+
+#[test]
+fn restored_allowance_clears_no_collection_that_has_followed_the_proposal() {
+    for path in [Path::Radio, Path::File, Path::Schedule] {
+        let mut fixture = create_used_ledger();
+        let (date, sequence) = (fixture.ledger.date(), fixture.assert_applied(2, create_issue(3, 100)));
+        let charge = json!([100, {"depot": 2, "date": date}]);
+        let operation = json!({"restore_dated_allowance": {"card": 3, "item": "rice", "date": date, "charge": charge}});
+        let operations = [parse_operation(operation)];
+        assert_eq!(fixture.clone().decide_later(path, &operations, |_| {}), [true], "{path:?}");
+        let results = fixture.decide_later(path, &operations, |fixture| {
+            fixture.assert_applied(2, create_reverse(sequence));
+            fixture.assert_applied(1, create_issue(3, 100));
+        });
+        assert_eq!(results, [false], "{path:?}");
+    }
+}
+
+#[test]
+fn scheduled_limit_is_dropped_once_its_basis_has_changed() {
+    let set_basis = |is_per_household| json!({"update": {"set_ration_basis": {"item": "rice", "is_per_household": is_per_household, "household_limit": 10}}});
+    for (is_per_household, expected_limit) in [(true, 60), (false, 10)] {
+        let mut fixture = Fixture::new();
+        fixture.apply_operation(set_basis(true));
+        fixture.schedule_operation(1, json!({"update": {"set_ration": {"item": "rice", "household_limit": 60}}}));
+        fixture.apply_operation(set_basis(is_per_household));
+        fixture.advance_days(1);
+        assert_eq!(fixture.ledger.catalog().items[0].household_limit, Some(expected_limit));
+    }
+}
+
+#[test]
+fn scheduled_officers_do_not_return_a_revoked_key() {
+    let set_officers = |indexes: &[u16]| {
+        let keys = Vec::from_iter(indexes.iter().map(|&index| ProvenKey::new(&create_officer_key(index))));
+        json!({"set_officers": {"threshold": 2, "keys": keys}})
+    };
+    let mut fixture = Fixture::new();
+    fixture.schedule_operation(1, set_officers(&[0, 1, 2, 3]));
+    fixture.apply_operation(set_officers(&[0, 1, 4]));
+    fixture.advance_days(1);
+    assert!(fixture.ledger.get_admin_view().officers.find_index(&create_officer_key(2).public_key()).is_err());
+    assert!(fixture.get_result(0).unwrap_err().contains("has since changed the officers"));
+}
+
+#[test]
+fn pending_undoing_is_outdated_once_its_depot_has_returned() {
+    let mut fixture = create_used_ledger();
+    let bundle = fixture.create_bundle(json!([{"undo_entries": {"depot": 1, "first_sequence": 0}}]));
+    let publication = fixture.publish_bundle(PUBLISHER, &bundle).unwrap();
+    fixture.suspend_depots(&[1]).unwrap();
+    fixture.submit_message(0, &fixture.sign_approval(&publication, 0)).unwrap();
+    fixture.resume_depots(&[DepotWeight { depot: 1, weight: 1 }]).unwrap();
+    assert!(
+        fixture.submit_message(0, &fixture.sign_approval(&publication, 1)).unwrap_err().contains("has since returned")
+    );
+}
+
+#[test]
+fn late_approval_of_a_dated_restoration_of_release_0_4_0_is_rejected() {
+    let mut fixture = create_used_ledger();
+    let effective_height = Proposal::encode_effective_date(fixture.get_date(PROPOSAL_DAY + 1));
+    let bundle = fixture.create_bundle(json!([{"restore_allowance": {"card": 1, "item": "rice"}}]));
+    let publication = fixture.publish_bundle(PUBLISHER, &Bundle { effective_height, ..bundle }).unwrap();
+    fixture.advance_days(10);
+    fixture.assert_applied(1, create_issue(1, 100));
+    let result = (0..2).try_for_each(|index| fixture.submit_message(0, &fixture.sign_approval(&publication, index)));
+    assert!(result.unwrap_err().contains("period of rice has since ended"));
+}
+
+#[test]
+fn suspension_of_a_lost_card_spares_its_replacement() {
+    for path in [Path::Radio, Path::File, Path::Schedule] {
+        let mut fixture = create_used_ledger();
+        let results = fixture.decide_later(path, &[Operation::SuspendCard { card: Card::Number(3) }], |fixture| {
+            fixture.assert_applied(1, json!({"kind": "replace_card", "household": 3, "new_card": 33}));
+        });
+        assert_eq!(results, [false], "{path:?}");
+        fixture.assert_applied(1, create_issue(33, 100));
+    }
+}
+
+#[test]
+fn further_operation_is_dropped_with_the_first() {
+    for path in [Path::Radio, Path::File, Path::Schedule] {
+        let mut fixture = create_used_ledger();
+        let rename = parse_operation(json!({"set_depot_name": {"depot": 2, "name": "Quarry"}}));
+        let operations = [Operation::SuspendCard { card: Card::Number(3) }, rename];
+        assert_eq!(fixture.clone().decide_later(path, &operations, |_| {}), [true, true], "{path:?}");
+        let results = fixture.decide_later(path, &operations, |fixture| {
+            fixture.assert_applied(1, json!({"kind": "replace_card", "household": 3, "new_card": 33}));
+        });
+        assert_eq!(results, [false, false], "{path:?}");
+        assert_ne!(fixture.ledger.catalog().get_depot_name(2), "Quarry");
+    }
+}
+
+#[test]
+fn change_of_a_ration_outdates_every_kind_of_change_of_that_item_and_no_other() {
+    let list_changes = |item: &str| {
+        [
+            json!({"set_ration": {"item": item, "household_limit": 6, "period_days": 30}}),
+            json!({"update": {"set_ration": {"item": item, "household_limit": 7}}}),
+            json!({"update": {"set_item": {"code": item, "household_limit": 8}}}),
+            json!({"update": {"set_ration_basis": {"item": item, "is_per_household": false, "household_limit": 9}}}),
+        ]
+    };
+    for (item, expected) in [("rice", false), ("beans", true)] {
+        for pending_change in list_changes("rice").map(parse_operation) {
+            for change in list_changes(item) {
+                let operations = std::slice::from_ref(&pending_change);
+                let mut fixture = Fixture::new();
+                let publication = fixture.publish_bundle(PUBLISHER, &fixture.create_bundle(json!(operations))).unwrap();
+                fixture.apply_operation(change.clone());
+                let result = fixture.submit_message(0, &fixture.sign_approval(&publication, 0));
+                assert_eq!(result.is_ok(), expected, "{pending_change:?} after {change}");
+            }
+        }
+    }
+}
+
+#[test]
+fn depot_cannot_publish_its_own_eviction() {
+    let used_ledger = create_used_ledger();
+    let evictions = list_operations(&used_ledger.ledger).into_iter().filter(|it| !it.list_evicted_depots().is_empty());
+    let evictions = Vec::from_iter(evictions);
+    assert_eq!(evictions.len(), 3);
+    for eviction in evictions {
+        let mut fixture = used_ledger.clone();
+        let publication = fixture.publish_bundle(2, &fixture.create_bundle(json!([eviction]))).unwrap();
+        let error = fixture.submit_message(0, &fixture.sign_approval(&publication, 0)).unwrap_err();
+        assert!(error.contains("would know the link key"), "{error}");
+    }
+}
+
+#[test]
+fn all_members_open_one_key_whichever_envelopes_are_false() {
+    let rotation = json!(seal_link_key(Fixture::new().ledger.committee()));
+    let other_rotation =
+        json!(LinkKeyRotation::seal(&LinkKey([9; 16]), Fixture::new().ledger.committee(), RULE_VERSION));
+    let [ciphertexts, other_ciphertexts] = [&rotation, &other_rotation].map(|it| it["ciphertexts"].as_str().unwrap());
+    for false_depots in 0..1 << 7 {
+        let select_envelope = |depot: usize| {
+            &(if false_depots >> depot & 1 == 1 { other_ciphertexts } else { ciphertexts })[32 * depot..][..32]
+        };
+        let mut rotation = rotation.clone();
+        rotation["ciphertexts"] = json!(String::from_iter((0..7).map(select_envelope)));
+        let mut fixture = Fixture::new();
+        let proposal = fixture.create_proposal(parse_operation(json!({"rotate_link_key": {"rotation": rotation}})));
+        let check = fixture.ledger.check_envelopes(std::slice::from_ref(&proposal), &create_key(0));
+        assert_eq!(check.is_ok(), false_depots == 0);
+        fixture.submit_operation(proposal.operation).unwrap();
+        let open_key =
+            |depot| fixture.ledger.open_link_key(&create_key(depot)).unwrap().map_err(|it| it.substitute_key);
+        assert_eq!(open_key(0).is_ok(), false_depots == 0);
+        assert!((1..7).all(|depot| open_key(depot) == open_key(0)), "false envelopes {false_depots:b}");
+    }
+}
+
+#[test]
+fn rotation_that_members_cannot_verify_applies_only_if_rule_version_4_has_scheduled_it() {
+    let mut fixture = Fixture::with_rule_version(4);
+    let rotation = LinkKeyRotation::seal(&LinkKey([9; 16]), fixture.ledger.committee(), 4);
+    let operation = Operation::RotateLinkKey { rotation };
+    fixture.schedule_operation(1, json!(operation));
+    let error =
+        fixture.submit_operation(Operation::RotateLinkKey { rotation: seal_link_key(fixture.ledger.committee()) });
+    assert!(error.unwrap_err().contains("not sealed to the resulting committee"));
+    fixture.announce_latest_rules();
+    assert!(fixture.submit_operation(operation).unwrap_err().contains("earlier rule version"));
+    fixture.advance_days(1);
+    assert_eq!(fixture.ledger.open_link_key(&create_key(3)).unwrap().unwrap(), LinkKey([9; 16]));
+}
+
+/// Depot 1 works honestly, and a thief then makes `theft_count` further issues. Returns the thief's first entry.
+fn play_theft(fixture: &mut Fixture, theft_count: u64) -> u64 {
+    fixture.assert_applied(1, create_issue(3, 30));
+    let first_sequence = fixture.assert_applied(1, create_issue(3, 70));
+    fixture.assert_applied(1, json!({"kind": "replace_card", "household": 22, "new_card": 222}));
+    fixture.assert_applied(1, json!({"kind": "register", "household": 8, "size": 3}));
+    let lines = Vec::from_iter((0..theft_count).map(|index| json!({"card": 1000 + index, "size": 1})));
+    fixture.apply_operation(json!({"register_households": lines}));
+    let issues = (0..theft_count).map(|index| (1, fixture.resolve_request(create_issue(1000 + index, 1)).decode()));
+    fixture.commit_entries(Vec::from_iter(issues));
+    first_sequence
+}
+
+#[test]
+fn undoing_by_entry_number_spares_the_honest_entries_of_that_date() {
+    let mut fixture = create_used_ledger();
+    let first_sequence = play_theft(&mut fixture, 2);
+    fixture.submit_operation(Operation::UndoEntries { depot: 1, first_sequence }).unwrap();
+    assert!(fixture.submit_operation(Operation::UndoEntries { depot: 1, first_sequence }).is_err());
+    // The goods never left, and their reversal must not return the honest 30 kg.
+    fixture.assert_applied(1, create_reverse(first_sequence));
+    assert_eq!([1, 3, 1000].map(|card| fixture.get_rice_allowance(card).remaining), [0, 70, 50]);
+    for (card, is_served) in [(2, false), (22, true), (222, false), (9, true), (8, false)] {
+        assert_eq!(fixture.submit_request(0, create_issue(card, 1)).outcomes[0].is_applied(), is_served, "card {card}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: long theft is undone only by date")]
+fn undoing_by_entry_number_reaches_beyond_2000_entries() {
+    let mut fixture = create_used_ledger();
+    let first_sequence = play_theft(&mut fixture, 3000);
+    let result = fixture.submit_operation(Operation::UndoEntries { depot: 1, first_sequence });
+    assert!(result.as_ref().err().is_none_or(|error| error.ends_with("use --since")), "{result:?}");
+    assert!(result.is_ok(), "known bug: long theft is undone only by date");
+}
