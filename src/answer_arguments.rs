@@ -35,9 +35,14 @@ impl AnswerArguments {
     /// Returns the body that has the fields of `request` and the answers.
     pub fn create_body(&self, request: &EntryRequest) -> serde_json::Result<Map<String, Value>> {
         let mut body: Map<_, _> = serde_json::from_value(json!(request))?;
-        let answers: Map<_, _> = serde_json::from_value(json!(self))?;
-        body.extend(answers.into_iter().filter(|(_, value)| !value.is_null()));
+        body.extend(self.to_fields()?);
         Ok(body)
+    }
+
+    /// Returns the given answers as fields of a request.
+    pub fn to_fields(&self) -> serde_json::Result<Map<String, Value>> {
+        let answers: Map<_, _> = serde_json::from_value(json!(self))?;
+        Ok(answers.into_iter().filter(|(_, value)| !value.is_null()).collect())
     }
 }
 

@@ -3,8 +3,10 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use slotledger_client::ClientError;
 use slotledger_http_api::{OfflineCounter, OfflineCounterUpdate, OfflineOutcome};
 
+use crate::answer_arguments::AnswerArguments;
 use crate::connection::ConnectionArguments;
 use crate::output::{print_json, print_line, print_table};
 use crate::questions::answer_questions;
@@ -28,7 +30,7 @@ enum Command {
     /// As a supervisor, close it
     Close(CommonArguments),
     /// Send the offline entries that this state directory keeps, if the node has lost them
-    Resend(CommonArguments),
+    Resend(ResendArguments),
     /// As a supervisor, state after a lost disk or a new key that every device has resent its offline entries
     ConfirmResent(CommonArguments),
 }
@@ -42,6 +44,14 @@ struct CommonArguments {
     connection: ConnectionArguments,
 }
 
+#[derive(clap::Args)]
+struct ResendArguments {
+    #[command(flatten)]
+    answers: AnswerArguments,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let create_update =
         |is_open, has_every_device_resent| Some(OfflineCounterUpdate { is_open, has_every_device_resent });
@@ -49,7 +59,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Show(common) => (common, None),
         Command::Open(common) => (common, create_update(Some(true), false)),
         Command::Close(common) => (common, create_update(Some(false), false)),
-        Command::Resend(common) => return resend_entries(&common),
+        Command::Resend(arguments) => return resend_entries(&arguments),
         Command::ConfirmResent(common) => (common, create_update(None, true)),
     };
     let client = common.connection.connect()?;
@@ -57,12 +67,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if common.json { print_json(&reply) } else { print_reply(reply) }
 }
 
-fn resend_entries(arguments: &CommonArguments) -> anyhow::Result<()> {
-    let (client, mut replies) = (arguments.connection.connect()?, Vec::new());
+/// The answers are for the first entry that needs any, which is the one whose question the previous run has printed.
+fn resend_entries(ResendArguments { answers, common: arguments }: &ResendArguments) -> anyhow::Result<()> {
+    let (client, mut replies, mut errors) = (arguments.connection.connect()?, Vec::new(), Vec::new());
+    let (mut answers, mut has_open_question) = (Some(answers.to_fields()?).filter(|it| !it.is_empty()), false);
     for (id, mut entry) in client.list_offline_entries()? {
         let send = |entry: &_| client.resend_offline_entry(&id, entry, Instant::now() + RESEND_TIMEOUT);
-        let result = answer_questions(&mut entry, send).and_then(|result| Ok(result?));
-        replies.push(result.with_context(|| format!("entry {id:?} and the later ones are not resent"))?);
+        if answers.is_some() && matches!(send(&entry), Err(ClientError::Question(_))) {
+            entry.extend(answers.take().into_iter().flatten());
+        }
+        match answer_questions(&mut entry, send) {
+            Ok(Ok(reply)) => replies.push(reply),
+            Ok(Err(error)) if error.is_final_refusal() => errors.push(format!("{id}: {error}")),
+            Ok(Err(error)) => return Err(error).context(format!("entry {id:?} and the later ones are not resent")),
+            Err(_) if has_open_question => errors.push(format!("{id}: it needs an answer too, in a later run")),
+            Err(error) => {
+                has_open_question = true;
+                errors.push(format!("{id}: {error}"));
+            }
+        }
     }
     let failures =
         Vec::from_iter(replies.iter().filter(|reply| reply.offline_outcome.is_none()).map(|reply| {
@@ -76,7 +99,8 @@ fn resend_entries(arguments: &CommonArguments) -> anyhow::Result<()> {
             replies.len() - booked_count - failures.len()
         ))?,
     }
-    ensure!(failures.is_empty(), "these offline entries are not booked:\n{}", failures.join("\n"));
+    errors.extend(failures);
+    ensure!(errors.is_empty(), "these offline entries are not booked:\n{}", errors.join("\n"));
     Ok(())
 }
 

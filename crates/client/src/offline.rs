@@ -10,6 +10,9 @@ use slotledger_http_api::{EntryReply, EntryStatus, OfflineCounter, OfflineCounte
 use crate::client::Client;
 use crate::error::ClientError;
 
+/// Ends the id of a resent entry whose own id is taken.
+const RESEND_SUFFIX: &str = "/resent";
+
 /// An id, and the fields of its entry.
 type KeptEntry = (String, Map<String, Value>);
 
@@ -43,7 +46,12 @@ impl Client {
             Some(reply) if !reply.is_provisional => Ok(reply),
             _ => client.post_entry(id, None, entry, 0),
         })?;
-        self.follow_offline_entry(reply)
+        if reply.status != EntryStatus::Unknown || reply.entry.offline_tag.is_some() {
+            return self.follow_offline_entry(reply);
+        }
+        // A repeat without the tag has taken the id. The ledger books a tag once, whichever id it has.
+        let reply = self.resend_offline_entry(&format!("{id}{RESEND_SUFFIX}"), entry, deadline)?;
+        self.history.set_offline_entry(self.get_depot()?, id, None).map(|()| reply)
     }
 
     /// Keeps the entry of `reply` while it is an offline one without a result.

@@ -34,6 +34,8 @@ pub struct Installation {
     pub has_own_entries: bool,
     /// The pending entries that may be in the skipped blocks. The core has dropped them; answer `unknown` for them.
     pub unknown_tickets: Vec<SubmissionNumber>,
+    /// See [`PendingQueue::is_last_sender`](crate::PendingQueue::is_last_sender).
+    pub is_last_sender: bool,
 }
 
 /// Describes a state stream that the node can serve.

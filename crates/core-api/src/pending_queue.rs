@@ -188,28 +188,43 @@ impl PendingQueue {
         Resolution { is_last_sender: self.is_last_sender, ..resolution }
     }
 
+    /// Returns the value for [`PendingQueue::new`] once the last block or installation is on disk.
+    pub fn is_last_sender(&self) -> bool {
+        self.is_last_sender
+    }
+
     /// Skips to the installed state `ledger`. Removes the entries that the skipped blocks may hold, and returns their
-    /// tickets. Those are all entries unless this process `is_sole_sender`: before the recovery point the disk may be an
-    /// old copy, and under another key another node has served the depot. The state shows whether it has an offline entry.
+    /// tickets.
+    ///
+    /// Up to their first boot entry, those blocks hold the head of this queue. Any later entry is another disk's, and may
+    /// be any pending one. There is no such entry if this process `is_sole_sender`: it has passed its recovery point, and
+    /// the depot has kept its key. The state shows whether it has an offline entry.
     pub fn resolve_gap(&mut self, ledger: &Ledger, is_sole_sender: bool) -> Vec<SubmissionNumber> {
-        let skipped_count = ledger.get_next_sequence(self.depot) - self.first_sequence;
-        self.first_sequence += skipped_count;
+        let (depot, first_sequence) = (self.depot, self.first_sequence);
+        self.first_sequence = ledger.get_next_sequence(depot);
+        let skipped_count = self.first_sequence - first_sequence;
         if skipped_count == 0 {
             return Vec::new();
         }
-        // More entries than this queue holds are from another process, whose boot entry is in the gap.
-        self.is_last_sender &= is_sole_sender && skipped_count <= self.entries.len() as u64;
         // A date report that has overtaken the queue stands for no client's entry.
-        let (depot, is_last_sender) = (self.depot, self.is_last_sender);
-        let generated_count = ledger.count_generated_entries(depot, self.first_sequence - skipped_count);
+        let generated_count = ledger.count_generated_entries(depot, first_sequence);
+        let head_count = ledger.count_entries_before_boot(depot, first_sequence);
+        // More entries than this queue holds are from another process, or from a later state of a restored disk.
+        let fits_queue = skipped_count - generated_count <= self.entries.len() as u64;
+        let is_only_sender = self.is_last_sender && is_sole_sender && fits_queue;
+        let has_only_head = is_only_sender
+            || generated_count == skipped_count
+            || self.is_last_sender
+                && ledger.count_generated_entries(depot, first_sequence + head_count) == skipped_count - head_count;
+        self.is_last_sender = is_only_sender || self.is_last_sender && fits_queue && head_count == skipped_count;
         let (mut indexes, mut client_indexes) = (0..skipped_count, generated_count..skipped_count);
         self.remove_entries(|entry| {
             let content = entry.decode();
             let is_skipped = indexes.next().is_some() && (content.is_system() || client_indexes.next().is_some());
             let is_unbooked = entry.get_offline_tag().is_some() && !ledger.is_offline_entry_booked(depot, entry);
             // Sent again, an entry that was rejected would shift the targets of the withdrawals behind it.
-            let may_be_rejected = !matches!(content, Entry::Issue(_));
-            if is_last_sender { is_skipped && (may_be_rejected || !is_unbooked) } else { !is_unbooked }
+            let is_rejected = is_only_sender && !matches!(content, Entry::Issue(_));
+            (is_skipped || !has_only_head) && (is_rejected || !is_unbooked)
         })
     }
 

@@ -182,6 +182,9 @@ pub struct ReversedBy {
 pub struct Entries {
     /// The submissions, newest first.
     pub entries: Vec<EntryReply>,
+    /// Whether older submissions match too. Pass the last `ticket` as `before` to list them.
+    #[serde(default)]
+    pub has_more: bool,
     /// With `without_id`, if a gap in the history may hold such entries: the last date on which they may have committed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gap_end_date: Option<Date>,

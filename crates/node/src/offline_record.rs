@@ -37,6 +37,12 @@ struct Content {
     state: OfflineState,
 }
 
+impl Content {
+    fn get_position(&self) -> DiskPosition {
+        DiskPosition { last_ticket: self.last_ticket, height: self.height }
+    }
+}
+
 pub(crate) struct OfflineRecord {
     path: PathBuf,
     content: Content,
@@ -51,17 +57,12 @@ impl OfflineRecord {
         (last_ticket, height): (SubmissionNumber, u64),
         is_copy: bool,
     ) -> Result<Self, OfflineRecordError> {
-        let owner = blake3::Hasher::new().update(&public_key.to_bytes()).update(&chain_id).finalize().into();
+        let owner = hash_owner(public_key, chain_id);
         let content = Content { version: FORMAT_VERSION, owner, last_ticket, height, state: OfflineState::default() };
         let mut record = Self { path: get_record_path(secret_key_file), content };
-        let stored = record.run_with_file(|file| {
-            let mut bytes = [0; RECORD_BYTES];
-            let byte_count = file.read_at(&mut bytes, 0)?;
-            sync_parent_directory(&record.path)?;
-            Ok(decode_content(&bytes[..byte_count]))
-        })?;
+        let stored = record.run_with_file(|file| sync_parent_directory(&record.path).and(read_content(file)))?;
         let trusted = stored.filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && !is_copy);
-        let trusted = trusted.map(|it| (it.state, DiskPosition { last_ticket: it.last_ticket, height: it.height }));
+        let trusted = trusted.map(|it| (it.state, it.get_position()));
         record.content.state = OfflineState::restore(trusted, DiskPosition { last_ticket, height });
         if stored != Some(record.content) {
             record.write_content(record.content)?;
@@ -101,14 +102,46 @@ impl OfflineRecord {
     }
 }
 
-/// Deletes the record durably, so that the next boot awaits a resend whatever its data directory has.
-pub(crate) fn delete_offline_record(secret_key_file: &Path) -> Result<(), OfflineRecordError> {
+/// Creates the record of a data directory whose release had no offline counter, unless there is one. It must precede the
+/// migration, after which a missing record means a loss.
+pub(crate) fn create_first_record(
+    secret_key_file: &Path,
+    (public_key, chain_id): (&PublicKey, Digest),
+) -> Result<(), OfflineRecordError> {
+    let (owner, state) = (hash_owner(public_key, chain_id), OfflineState::default());
+    let content = Content { version: FORMAT_VERSION, owner, last_ticket: 0, height: 0, state };
+    let mut record = OfflineRecord { path: get_record_path(secret_key_file), content };
+    if record.path.exists() {
+        return Ok(());
+    }
+    record.write_content(content)?;
+    record.run_with_file(|_| sync_parent_directory(&record.path))
+}
+
+/// Deletes the record durably unless a data directory at `position` lacks nothing that it covers. `position` is `None` if
+/// the directory is known to lack entries. Without the record, the next boot awaits a resend.
+pub(crate) fn delete_record_unless_covered(
+    secret_key_file: &Path,
+    position: Option<DiskPosition>,
+) -> Result<(), OfflineRecordError> {
     let path = get_record_path(secret_key_file);
-    let result = match std::fs::remove_file(&path) {
+    let result = match File::open(&path).and_then(|file| read_content(&file)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result.and_then(|()| sync_parent_directory(&path)),
+        Ok(Some(content)) if position.is_some_and(|it| it.covers(content.get_position())) => Ok(()),
+        result => result.and_then(|_| std::fs::remove_file(&path)).and_then(|()| sync_parent_directory(&path)),
     };
     result.map_err(|cause| OfflineRecordError { path, cause })
+}
+
+fn hash_owner(public_key: &PublicKey, chain_id: Digest) -> Digest {
+    blake3::Hasher::new().update(&public_key.to_bytes()).update(&chain_id).finalize().into()
+}
+
+/// Returns `None` if the file is empty or torn.
+fn read_content(file: &File) -> io::Result<Option<Content>> {
+    let mut bytes = [0; RECORD_BYTES];
+    let byte_count = file.read_at(&mut bytes, 0)?;
+    Ok(decode_content(&bytes[..byte_count]))
 }
 
 fn get_record_path(secret_key_file: &Path) -> PathBuf {

@@ -8,12 +8,13 @@ use std::path::PathBuf;
 use slotledger_core_api::{CertifiedState, Commit, OwnEntry, PendingQueue, Resolution, SubmissionNumber};
 use slotledger_crypto::{NodeIndex, Scheme};
 use slotledger_ledger::{Batch, Block, CertifiedBlock, EncodedEntry, Ledger};
-use slotledger_replica::{ChainStep, Gap, Submission, SubmissionState, WriteBatch};
+use slotledger_replica::{ChainStep, DiskPosition, Gap, Submission, SubmissionState, WriteBatch};
 
 use crate::config::{Config, ConfigError};
-use crate::offline_record::{OfflineRecordError, delete_offline_record};
+use crate::offline_record::{OfflineRecordError, create_first_record, delete_record_unless_covered};
 use crate::storage::{
-    Checkpoints, CommittedEntries, OldDatabase, Reader, Replacement, StorageError, Writer, write_snapshot,
+    Checkpoints, CommittedEntries, OldDatabase, Reader, Replacement, StorageError, Writer, predates_offline_counter,
+    write_snapshot,
 };
 
 /// The submissions, or the blocks plus entries, of one transaction, which costs one sync and one signature check.
@@ -49,7 +50,7 @@ pub enum RestoreError<E> {
     /// The data directory is unusable, or its node is running.
     #[error(transparent)]
     Storage(#[from] StorageError),
-    /// The file `node.offline` cannot be deleted.
+    /// The file `node.offline` cannot be written or deleted.
     #[error(transparent)]
     OfflineRecord(#[from] OfflineRecordError),
     /// The source of the blocks failed.
@@ -116,6 +117,9 @@ fn rebuild_database<E>(
     if !causes.is_empty() && !accepts_loss {
         return Err(RestoreError::Loss(causes));
     }
+    if predates_offline_counter(directory) {
+        create_first_record(&config.secret_key_file, (&config.load_secret_key()?.public_key(), genesis.chain_id()))?;
+    }
     let (is_complete, gaps) = (causes.is_empty(), old_database.get_gaps()?);
     let previous_height = stored_height.max(submissions.last_height);
     let mut batch = WriteBatch::default();
@@ -136,6 +140,8 @@ fn rebuild_database<E>(
     let mut merger =
         BlockMerger { old_database: &old_database, blocks: blocks.into_iter(), gaps, previous_height, filled_count: 0 };
     let (mut batch_size, mut checkpoint, scheme) = (0, None, Scheme::bls());
+    let mut old_position =
+        is_complete.then_some(DiskPosition { last_ticket: submissions.max_ticket, height: previous_height });
     let mut next_block = merger.take_block(1)?;
     while let Some((block, is_from_archive)) = next_block {
         let height = ledger.height() + 1;
@@ -152,6 +158,9 @@ fn rebuild_database<E>(
             }
         })?;
         resolver.resolve_entries(&mut commit, config.index)?;
+        // Another disk has sent such an entry, so the old database is a backup.
+        let is_unmatched = |own: &OwnEntry| own.ticket.is_none() && !own.entry.decode().is_system();
+        old_position.take_if(|_| height > previous_height && commit.own_entries.iter().any(is_unmatched));
         if is_checkpoint {
             checkpoint = Some(CertifiedState { ledger: ledger.clone(), proof: commit.get_proof() });
         }
@@ -172,7 +181,7 @@ fn rebuild_database<E>(
     let summary = RestoreSummary { previous_height, height, filled_block_count: merger.filled_count };
     write_batch(&mut writer, &mut WriteBatch { voting_state, ..WriteBatch::default() })?;
     // The added blocks would let the backup of a former disk pass for one that has every offline entry.
-    delete_offline_record(&config.secret_key_file)?;
+    delete_record_unless_covered(&config.secret_key_file, old_position)?;
     let (_directory_lock, copy_directory) = replacement.commit(writer, old_database)?;
     let checkpoints = Checkpoints::open(directory, &Reader::open(directory)?)?;
     checkpoint.iter().try_for_each(|state| checkpoints.write_state(state))?;
@@ -190,6 +199,8 @@ fn write_batch(writer: &mut Writer, batch: &mut WriteBatch) -> Result<(), Storag
 #[derive(Default)]
 struct CopiedSubmissions {
     pending: BTreeMap<SubmissionNumber, EncodedEntry>,
+    /// The greatest ticket of any submission.
+    max_ticket: SubmissionNumber,
     /// The greatest ticket and height of a committed submission.
     last_ticket: SubmissionNumber,
     last_height: u64,
@@ -206,6 +217,7 @@ fn copy_submissions(
     let (mut copied, mut batch) = (CopiedSubmissions::default(), WriteBatch::default());
     old_database.read_submissions(|mut submission| {
         let Submission { ticket, ref entry, .. } = submission;
+        copied.max_ticket = copied.max_ticket.max(ticket);
         match submission.state {
             SubmissionState::Committed(position, _) => {
                 committed.insert_entry(ticket, position, entry)?;

@@ -172,9 +172,7 @@ fn write_installation<T: Transaction>(transaction: &mut T, installation: &Instal
     for (change, committee) in &installation.committee_changes {
         transaction.insert_committee_change(change, committee)?;
     }
-    if installation.has_own_entries {
-        transaction.set_last_sender(false)?;
-    }
+    transaction.set_last_sender(installation.is_last_sender)?;
     resolve_as_unknown(transaction, &installation.unknown_tickets)
 }
 

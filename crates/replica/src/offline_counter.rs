@@ -3,10 +3,15 @@
 use slotledger_core_api::{State, Status};
 use slotledger_ledger::{Date, EncodedEntry};
 
-use crate::calendar::HostClock;
+use crate::calendar::{HostClock, PendingEntry};
 use crate::offline_state::{ClosedReason, OfflineReview};
 use crate::replica::Replica;
+use crate::store::Store;
 use crate::view::{StaleReason, View};
+
+/// A node with more pending offline entries than this has a backlog. A scan behind them would be refused or late, so the
+/// counter serves as in an outage.
+const MAX_CLOSING_ENTRY_COUNT: usize = 32;
 
 impl Replica {
     /// Opens the counter, if it could serve at `clock`.
@@ -54,15 +59,32 @@ impl Replica {
         })
     }
 
-    /// Closes the counter once the node commits, and ends a wait for devices that cannot hold anything.
-    pub(crate) fn review_offline_counter(&mut self, view: &View, status: &Status) {
+    /// Closes the counter once the node commits and its backlog has drained. Starts a wait for devices if the blocks since
+    /// the boot show that the disk is an old one, and ends a wait for devices that cannot hold anything.
+    pub(crate) fn review_offline_counter<S: Store>(
+        &mut self,
+        view: &View,
+        store: &S,
+        status: &Status,
+        pending_entries: &[PendingEntry],
+    ) -> Result<(), S::Error> {
         let is_current = view.get_stale_reason().is_none();
-        let is_committing = is_current && status.state == State::Ready;
-        self.offline_review = OfflineReview { is_committing, is_disk_lost: status.is_disk_lost && !view.is_recovered };
+        let offline_count = pending_entries.iter().filter(|it| it.entry.get_offline_tag().is_some()).count();
+        let is_committing = is_current && status.state == State::Ready && offline_count <= MAX_CLOSING_ENTRY_COUNT;
+        let checked_height = self.offline_review.checked_height.unwrap_or(view.ledger.height());
+        if !view.is_superseded && store.search_unmatched_entries(checked_height, |_| true)?.is_some() {
+            self.offline.awaits_resend = true;
+        }
+        self.offline_review = OfflineReview {
+            is_committing,
+            is_disk_lost: status.is_disk_lost && !view.is_recovered,
+            checked_height: Some(view.ledger.height()),
+        };
         self.offline.is_open &= !is_committing;
         // A depot whose only entry is this boot's has never accepted one.
         let is_first_boot = view.ledger.get_next_sequence(view.depot) <= 1;
         self.offline.awaits_resend &= !is_current || !is_first_boot && view.ledger.may_serve_offline(view.depot);
+        Ok(())
     }
 
     /// Returns the acknowledgement that a change waits for. The queue keeps it behind every earlier offline entry.

@@ -27,12 +27,19 @@ pub struct DiskPosition {
     pub height: u64,
 }
 
+impl DiskPosition {
+    /// Returns whether a data directory at this position has everything that one at `other` had.
+    pub fn covers(self, other: Self) -> bool {
+        other.last_ticket <= self.last_ticket && other.height <= self.height
+    }
+}
+
 impl OfflineState {
     /// Returns the state at a boot from a disk at `position`. `record` is from a source that outlives that disk. A driver
     /// updates its position with each change of the state, and with each ticket while the depot may serve offline.
     pub fn restore(record: Option<(Self, DiskPosition)>, position: DiskPosition) -> Self {
         match record {
-            Some((state, it)) if it.last_ticket <= position.last_ticket && it.height <= position.height => state,
+            Some((state, recorded_position)) if position.covers(recorded_position) => state,
             _ => Self { is_open: false, awaits_resend: true },
         }
     }
@@ -84,4 +91,6 @@ pub enum ClosedReason {
 pub(crate) struct OfflineReview {
     pub is_committing: bool,
     pub is_disk_lost: bool,
+    /// The height up to which the blocks were searched for entries of another disk.
+    pub checked_height: Option<u64>,
 }

@@ -124,7 +124,6 @@ impl Replica {
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
     ) -> Result<Review, S::Error> {
         self.queue.drop_outdated_preview(view);
-        self.review_offline_counter(view, status);
         let is_stalled = !matches!(status.state, State::Ready);
         self.disk_lack_count = if is_stalled && lacks_disks(view, status) { self.disk_lack_count + 1 } else { 0 };
         let state = match view.get_stale_reason() {
@@ -136,9 +135,10 @@ impl Replica {
             let Submission { ticket, entry, submitted_unix_ms, .. } = pending;
             PendingEntry { ticket, entry, submitted_unix_ms }
         });
+        let pending_entries = Vec::from_iter(pending_entries);
+        self.review_offline_counter(view, store, status, &pending_entries)?;
         let (ledger, now_us) = (&*view.ledger, clock.monotonic_us);
-        let (review, report) =
-            self.calendar.review_ledger(ledger, state, view.depot, &Vec::from_iter(pending_entries), clock);
+        let (review, report) = self.calendar.review_ledger(ledger, state, view.depot, &pending_entries, clock);
         self.log_state(view, status);
         if review.hold.is_none()
             && state != LedgerState::Stale

@@ -139,6 +139,10 @@ impl Store for Disk {
         Ok(self.tickets_by_id.get(id).map(|ticket| self.submissions[ticket].clone()))
     }
 
+    fn has_source_after(&self, ticket: SubmissionNumber) -> Result<bool, Infallible> {
+        Ok(self.submissions.range(ticket + 1..).any(|(_, submission)| submission.source.is_some()))
+    }
+
     fn find_unmatched_entry(&self, content: &EncodedEntry) -> Result<Option<u64>, Infallible> {
         Ok(self.unmatched_heights.get(content).copied())
     }

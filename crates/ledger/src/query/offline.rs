@@ -52,6 +52,16 @@ impl Ledger {
         sequences.into_iter().filter(|&sequence| sequence >= first_sequence).count() as u64
     }
 
+    /// Returns a lower bound of the number of `depot`'s entries from `first_sequence` up to its next boot entry.
+    pub fn count_entries_before_boot(&self, depot: NodeIndex, first_sequence: u64) -> u64 {
+        let crate::state::SystemEntries(sequences) = self.state.get(depot).unwrap_or_default();
+        match sequences.partition_point(|&sequence| sequence < first_sequence) {
+            // The list is bounded, and earlier rules have none.
+            0 => 0,
+            index => sequences.get(index).copied().unwrap_or(self.get_next_sequence(depot)) - first_sequence,
+        }
+    }
+
     /// Returns the depots for whose acknowledgement a change waits.
     pub fn list_unacknowledged_depots(&self) -> Vec<NodeIndex> {
         let executor = self.create_executor();

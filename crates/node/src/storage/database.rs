@@ -11,7 +11,7 @@ use slotledger_ledger::{Genesis, Ledger};
 use super::copies::check_small_tables;
 use super::counters::check_counters;
 use super::error::StorageFault;
-use super::files::{DATABASE_FILE, sync_directory};
+use super::files::{DATABASE_FILE, WAL_FILE, get_file_bytes, open_read_only, sync_directory};
 use super::migrations::{FORMAT_VERSION, VERSION_1_SCHEMA, migrate_database};
 use super::transaction::insert_committee;
 use super::{vfs, wal};
@@ -20,6 +20,21 @@ use super::{vfs, wal};
 const APPLICATION_ID: u32 = 0x534c_4447;
 /// The number of latest own entries that are compared with the pending ones. No log has held as many.
 const CHECKED_ENTRY_COUNT: u32 = 10_000;
+/// The format version of the first release with the offline counter.
+const OFFLINE_COUNTER_VERSION: u32 = 6;
+
+/// Returns whether `directory` has a readable database of a release without the offline counter.
+pub(crate) fn predates_offline_counter(directory: &Path) -> bool {
+    let has_earlier_blocks = || {
+        let connection = open_read_only(directory, get_file_bytes(&directory.join(WAL_FILE))? == 0)?;
+        let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        // A new database has version 1 and no block until its first start has migrated it.
+        Ok::<_, StorageFault>(
+            version < OFFLINE_COUNTER_VERSION && connection.prepare("SELECT 1 FROM blocks")?.exists([])?,
+        )
+    };
+    has_earlier_blocks().unwrap_or(false)
+}
 
 /// Checks what the last process left, and makes it durable. A new database gets format version 1.
 pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Result<Connection, StorageFault> {

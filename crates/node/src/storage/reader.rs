@@ -142,6 +142,11 @@ impl Reader {
         run_in_directory(&self.directory, || search::search_submissions(&self.connection, filter))
     }
 
+    /// Returns the ticket of the oldest pending submission.
+    pub fn find_first_pending_ticket(&self) -> Result<Option<SubmissionNumber>, StorageError> {
+        Ok(self.query_twice("SELECT ticket FROM {pending} WHERE is_pending ORDER BY ticket LIMIT 1", [])?.pop())
+    }
+
     /// Returns the movements of this depot's entry with `sequence`, if they are stored.
     pub fn get_movements(&self, sequence: u64) -> Result<Option<Vec<Movement>>, StorageError> {
         run_in_directory(&self.directory, || effects::select_movements(&self.connection, sequence))
@@ -242,6 +247,18 @@ impl Store for Reader {
         let _snapshot = self.start_snapshot()?;
         let ticket = self.query_twice("SELECT ticket FROM {ids} WHERE id = ?1", [id])?.pop();
         ticket.map(|ticket| self.get_indexed_submission(ticket, |found| found.id.as_deref() == Some(id))).transpose()
+    }
+
+    fn has_source_after(&self, mut ticket: SubmissionNumber) -> Result<bool, StorageError> {
+        loop {
+            let select_page =
+                || select_submissions(&self.connection, "ticket > ?1 ORDER BY ticket LIMIT 256", [ticket]);
+            let submissions = run_in_directory(&self.directory, select_page)?;
+            match submissions.last() {
+                Some(last) if submissions.iter().all(|it| it.source.is_none()) => ticket = last.ticket,
+                last => return Ok(last.is_some()),
+            }
+        }
     }
 
     fn find_unmatched_entry(&self, content: &EncodedEntry) -> Result<Option<u64>, StorageError> {

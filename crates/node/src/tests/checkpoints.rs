@@ -45,6 +45,7 @@ fn create_depot_with_gap() -> Depot {
         committee_changes: Vec::new(),
         has_all_changes: true,
         has_own_entries: true,
+        is_last_sender: false,
         unknown_tickets: vec![1],
     };
     let mut batch = WriteBatch::default();

@@ -109,6 +109,7 @@ fn migration_counts_sequence_numbers_back_to_a_gap() {
         committee_changes,
         has_all_changes: false,
         has_own_entries: true,
+        is_last_sender: false,
         unknown_tickets,
     };
     batch.push_write(1, Write::Install(installation.into()));

@@ -74,6 +74,7 @@ impl Depot {
             committee_changes,
             has_all_changes: false,
             has_own_entries: true,
+            is_last_sender: false,
             unknown_tickets,
         };
         let mut batch = WriteBatch::default();

@@ -13,6 +13,7 @@ use slotledger_replica::{OfflineState, Store, Submission, SubmissionState, Write
 
 use super::faulty_disk::FaultyDisk;
 use super::fixture::{Depot, assert_error_contains, copy_directory, create_issue};
+use super::migration::{VERSION_4_SCHEMAS, convert_to_version};
 use super::storage::{create_depot_with_history, damage_rows, execute_sql, open_storage};
 use crate::offline_record::OfflineRecord;
 use crate::storage::{PAGE_BYTES, Reader};
@@ -329,14 +330,46 @@ fn restore_stores_nothing_from_an_altered_archive() {
 }
 
 #[test]
-fn restored_data_directory_awaits_resent_offline_entries() {
-    let mut depot = Depot::new();
-    depot.append_sample_blocks();
-    let (ledger, key_path) = (&depot.ledger, &depot.config.secret_key_file);
-    let owner = (&ledger.committee().public_keys()[0], ledger.chain_id());
-    let open_record = || OfflineRecord::open(key_path, owner, (0, ledger.height()), false).unwrap();
-    open_record().write_state(OfflineState::default(), ledger.height()).unwrap();
-    assert!(!open_record().get_state().awaits_resend);
-    depot.restore_blocks().unwrap();
-    assert!(open_record().get_state().awaits_resend);
+fn restore_requires_a_resend_only_if_the_old_database_lacks_entries() {
+    for (recorded_ticket, recorded_height, has_unmatched_entry, awaits_resend) in
+        [(1, 0, false, false), (2, 0, false, true), (1, 1, false, true), (1, 0, true, true)]
+    {
+        let mut depot = Depot::new();
+        store_pending_submission(&depot, 1, "scan", &depot.encode_entry(create_issue(1)));
+        let sender = if has_unmatched_entry { 1 } else { 0 };
+        depot.append_block(vec![(sender, vec![depot.encode_entry(create_issue(2))])]);
+        let (ledger, key_path) = (&depot.ledger, &depot.config.secret_key_file);
+        let owner = (&ledger.committee().public_keys()[1], ledger.chain_id());
+        let open_record = |position| OfflineRecord::open(key_path, owner, position, false).unwrap();
+        open_record((recorded_ticket, recorded_height)).write_state(OfflineState::default(), recorded_height).unwrap();
+        depot.restore_blocks().unwrap();
+        assert_eq!(open_record((1, 1)).get_state().awaits_resend, awaits_resend);
+    }
+}
+
+#[test]
+fn data_directory_of_a_release_without_the_offline_counter_awaits_no_resend() {
+    for (is_earlier_release, is_restored) in [(true, false), (true, true), (false, false)] {
+        let depot = create_depot_with_history();
+        if is_earlier_release {
+            convert_to_version(&depot, 4, &VERSION_4_SCHEMAS);
+        }
+        if is_restored {
+            depot.restore_blocks().unwrap();
+        }
+        let server = crate::Server::open(depot.config.clone()).unwrap();
+        assert_eq!(server.shared.replica.lock().offline.awaits_resend, !is_earlier_release);
+    }
+}
+
+#[test]
+fn list_without_a_limit_has_every_pending_entry() {
+    let depot = Depot::new();
+    let entry = depot.encode_entry(create_issue(1));
+    let submissions = (1..=80).map(|ticket| create_pending_submission(ticket, &ticket.to_string(), &entry)).collect();
+    open_storage(&depot).unwrap().writer.write_batch(&WriteBatch { submissions, ..WriteBatch::default() }).unwrap();
+    for (query, entry_count, has_more) in [("", 80, false), ("limit=79", 79, true), ("limit=80", 80, false)] {
+        let reply = depot.read_path(&format!("/v1/entries?{query}"));
+        assert_eq!((reply["entries"].as_array().unwrap().len(), &reply["has_more"]), (entry_count, &json!(has_more)));
+    }
 }

@@ -331,6 +331,8 @@ fn entry_is_accepted_only_directly_after_its_previous_id() {
     cluster.restart_first_node(|_| {});
     cluster.nodes[0].wait_until_ready();
     assert_eq!(cluster.nodes[0].send_get("/v1/entries/a2").json["source"], "a");
+    assert_eq!(post_row(&cluster, "b1", "source=b&previous_id=scan"), 412);
+    assert_eq!(post_row(&cluster, "a3", "source=a&previous_id=a2"), 200);
 }
 
 #[test]

@@ -71,6 +71,10 @@ impl Replica {
         // A refusal of the preconditions or the content is true only if no earlier try can have been recorded.
         let may_be_retry = lost_try_height > *first_tried_height;
         let is_unknown = may_be_retry && first_tried_height.is_some();
+        // A device may hold the entry that the first try became, and a recorded id would turn its resend away.
+        if is_unknown && request.is_offline {
+            return Ok(Admitted::Unknown(None));
+        }
         match ledger.resolve_request(request) {
             Err(RequestError::UnknownItem(_) | RequestError::Quantity(_)) if is_unknown => {
                 return Ok(Admitted::Unknown(None));

@@ -80,7 +80,8 @@ impl Replica {
     /// Refuses every household's issue while a device may hold an offline entry that this disk lacks. A handover may be
     /// for the same persons, and a withdrawal may name the position that the issue would get.
     pub(super) fn check_resend_complete(&self, view: &View, request: &EntryRequest) -> Result<(), ClosedReason> {
-        let is_issue = matches!(request.kind, EntryKind::Issue | EntryKind::Basket) && request.household.is_some();
+        let is_issue = matches!(request.kind, EntryKind::Issue | EntryKind::Basket | EntryKind::LateIssue)
+            && request.household.is_some();
         if is_issue && self.is_resend_awaited(view) { Err(ClosedReason::AwaitsResend) } else { Ok(()) }
     }
 

@@ -24,7 +24,12 @@ pub(super) fn check_preconditions<S: Store>(
         };
     let previous_ticket = attempt.previous_id.as_ref().map(|id| find_ticket("previous_id", id)).transpose()?;
     let checked_ticket = attempt.checked_id.as_ref().map(|id| find_ticket("checked_id", id)).transpose()?;
-    if previous_ticket.is_some_and(|ticket| ticket < queue.last_source_ticket) {
+    if let Some(ticket) = previous_ticket
+        && match queue.last_source_ticket {
+            0 => store.has_source_after(ticket).map_err(AdmissionError::Store)?,
+            source_ticket => ticket < source_ticket,
+        }
+    {
         return Err(refuse("an entry with a source follows previous_id"));
     }
     if let Some(ticket) = checked_ticket

@@ -163,6 +163,7 @@ impl Depot {
             has_all_changes: true,
             has_own_entries,
             unknown_tickets: self.queue.resolve_gap(ledger, self.view.is_recovered),
+            is_last_sender: self.queue.is_last_sender(),
         };
         self.store_step(ChainStep::Install(installation.into()), ledger, false);
     }

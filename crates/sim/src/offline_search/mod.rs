@@ -4,6 +4,7 @@
 //! `FIRST_SEED` and `SEED_COUNT` in the environment select other seeds, and `TRACE_EVENTS` prints each history.
 
 mod depot;
+mod recovery;
 mod truth;
 mod withdrawals;
 
