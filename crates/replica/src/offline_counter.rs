@@ -43,6 +43,7 @@ impl Replica {
     fn check_offline_conditions(&self, view: &View, clock: HostClock) -> Result<Date, ClosedReason> {
         let (ledger, last_date) = (&view.ledger, view.ledger.get_last_offline_date());
         let date = self.calendar.get_own_date(ledger, clock).map(|(date, _)| date);
+        let earlier_date = self.calendar.find_earlier_date(ledger, clock);
         let is_lasting = |reason: &_| !matches!(reason, StaleReason::NotRecovered | StaleReason::LinkKeyMissing);
         Err(match (view.get_stale_reason().filter(is_lasting), date) {
             (Some(reason), _) => ClosedReason::Stale(reason),
@@ -54,6 +55,7 @@ impl Replica {
             _ if self.offline_review.is_committing => ClosedReason::Committing,
             (_, None) => ClosedReason::NoDate,
             (_, Some(date)) if date < ledger.date() => ClosedReason::DateBehind(ledger.date()),
+            (_, Some(date)) if earlier_date.is_some() => ClosedReason::DatesDiffer(earlier_date.unwrap_or(date), date),
             (_, Some(date)) if date > last_date => ClosedReason::Expired(last_date),
             (_, Some(date)) => return Ok(date),
         })

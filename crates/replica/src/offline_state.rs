@@ -72,6 +72,11 @@ pub enum ClosedReason {
     /// The depot's date is before this one.
     #[error("the depot's date is before the ledger's, {0}; correct it")]
     DateBehind(Date),
+    /// The depot's sources show these two dates.
+    #[error(
+        "the clocks at this depot show {0} and {1}; set the wrong one, or have a supervisor run `slotledger date set`"
+    )]
+    DatesDiffer(Date, Date),
     /// A resent entry has the first date, and would commit under the second, which is the ledger's.
     #[error("the entry is dated {0}, but the ledger's date is {1}; state today's date at the depots, and resend it")]
     LedgerBehind(Date, Date),

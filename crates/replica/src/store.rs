@@ -22,6 +22,8 @@ pub trait Store {
     fn get_pending_submissions(&self) -> Result<Vec<Submission>, Self::Error>;
     /// Returns the submission with `id`.
     fn find_submission(&self, id: &str) -> Result<Option<Submission>, Self::Error>;
+    /// Returns the height of this depot's first committed entry from `sequence` on whose height is stored.
+    fn find_commit_height(&self, sequence: u64) -> Result<Option<u64>, Self::Error>;
     /// Returns whether a submission with a source has a higher ticket than `ticket`.
     fn has_source_after(&self, ticket: SubmissionNumber) -> Result<bool, Self::Error>;
     /// Returns the greatest height with which `content` was passed to [`Transaction::insert_unmatched_entry`].

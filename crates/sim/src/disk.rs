@@ -100,6 +100,8 @@ pub struct Disk {
     tickets_by_id: BTreeMap<String, SubmissionNumber>,
     pending_tickets: BTreeSet<SubmissionNumber>,
     unmatched_heights: BTreeMap<EncodedEntry, u64>,
+    /// The depot's committed entries by sequence number, each with its height.
+    past_entries: BTreeMap<u64, (u64, PastEntry)>,
     gaps: Vec<Gap>,
     is_last_sender: bool,
 }
@@ -137,6 +139,10 @@ impl Store for Disk {
 
     fn find_submission(&self, id: &str) -> Result<Option<Submission>, Infallible> {
         Ok(self.tickets_by_id.get(id).map(|ticket| self.submissions[ticket].clone()))
+    }
+
+    fn find_commit_height(&self, sequence: u64) -> Result<Option<u64>, Infallible> {
+        Ok(self.past_entries.range(sequence..).next().map(|(_, &(height, _))| height))
     }
 
     fn has_source_after(&self, ticket: SubmissionNumber) -> Result<bool, Infallible> {
@@ -191,8 +197,15 @@ impl Store for Disk {
         unreachable!("every simulated submission has a request hash")
     }
 
-    fn visit_entries(&self, _: u64, _: &mut dyn FnMut(PastEntry) -> ControlFlow<()>) -> Result<bool, Infallible> {
-        Ok(false)
+    fn visit_entries(
+        &self,
+        end_sequence: u64,
+        visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
+    ) -> Result<bool, Infallible> {
+        let gap_height = self.gaps.iter().rfind(|gap| gap.has_own_entries).map(|gap| gap.last_height);
+        let entries = self.past_entries.range(..end_sequence).rev().map(|(_, entry)| entry);
+        let mut entries = entries.take_while(|(height, _)| Some(*height) > gap_height);
+        Ok(entries.try_for_each(|(_, entry)| visit(entry.clone())).is_break() || gap_height.is_none())
     }
 
     fn is_last_sender(&self) -> Result<bool, Infallible> {
@@ -235,6 +248,19 @@ impl Transaction for Disk {
 
     fn insert_block(&mut self, commit: &Commit) -> Result<(), String> {
         self.chain.lock().blocks.insert(commit.header.height, Arc::new(commit.block.clone()));
+        for own in &commit.own_entries {
+            let submission = own.ticket.map(|ticket| &self.submissions[&ticket]);
+            let movements = &commit.movements[commit.movements.partition_point(|it| it.entry_index < own.index)..];
+            let entry = PastEntry {
+                sequence: commit.sequences[own.index],
+                date: commit.date,
+                acceptance: submission.map(Submission::get_acceptance),
+                entry: submission.map(|_| own.entry.clone()),
+                movements: movements.iter().take_while(|it| it.entry_index == own.index).cloned().collect(),
+                has_effects: true,
+            };
+            self.past_entries.insert(entry.sequence, (commit.header.height, entry));
+        }
         Ok(())
     }
 

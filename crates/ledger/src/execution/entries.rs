@@ -57,7 +57,7 @@ impl Executor<'_> {
             return entry.execute(self, submitter_name);
         }
         if entry.is_system() {
-            self.record_system_entry();
+            self.record_system_entry(matches!(entry, Entry::Boot(_)));
         }
         let mut facts = encoded_entry.get_facts();
         let execute_kind = |executor: &mut Self, entry: Entry| entry.execute(executor, submitter_name);
@@ -66,7 +66,9 @@ impl Executor<'_> {
         };
         // The goods have moved even if the depot's clock was ahead.
         facts.occurred_on = facts.occurred_on.and_then(OccurredOn::to_date).map(|it| it.min(self.globals.date).into());
-        self.execute_document(Document::new(&entry, facts), |it| it.execute_offline_entry(entry, tag, execute_kind))
+        let first_index = self.movements.len();
+        self.execute_document(Document::new(&entry, facts), |it| it.execute_offline_entry(entry, tag, execute_kind))?;
+        if self.has_version_5_rules() { self.settle_shortages(tag, first_index) } else { Ok(()) }
     }
 
     /// Rejects what an evicted node does in the rest of the block, after its entries were undone or its stock moved.

@@ -22,6 +22,8 @@ use crate::{
 const MAX_LISTED_WAYBILLS: usize = 8;
 /// An answer for all entries in doubt names at most this many of them, and otherwise the last one's ticket.
 const MAX_LISTED_IDS: usize = 64;
+/// A count that is submitted before the start date may have been taken this many days earlier.
+const MAX_EARLY_SHEET_DAYS: u16 = 14;
 /// The number in `counted_sequences` of a last count that is no entry.
 const STOCK_MOVE_ID: u64 = FIRST_OTHER_ID - 1;
 
@@ -58,6 +60,13 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             None => return Err(self.create_documents_question().into()),
         };
         let (mut window, executor) = (self.find_window(line, book_quantity)?, self.ledger.create_executor());
+        // Before the start date, the ledger and its sheets show that date on every day.
+        let has_true_date = self.request.counted_on.is_some_and(|date| date < self.ledger.start_date());
+        let early_date = self.find_date_before_start().filter(|_| !has_true_date);
+        let early_dates = early_date.map(|date| (date.subtract_days(MAX_EARLY_SHEET_DAYS), self.ledger.date()));
+        if let (Some(window), Some(dates)) = (&mut window, early_dates) {
+            (window.dates, facts.occurred_on) = (dates, None);
+        }
         let last_count = executor.find_last_count(self.depot, line.item, line.lot.as_ref());
         let changes = executor.get_external_changes(self.depot, line.item);
         let mut ordering = Ordering::default();
@@ -106,7 +115,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let dates = window.as_ref().map_or((self.ledger.date(), self.ledger.date()), |window| window.dates);
         facts.count = Some(CountFacts {
             has_unbooked_documents,
-            dates: self.request.counted_on.is_none().then_some(dates),
+            dates: early_dates.or(self.request.counted_on.is_none().then_some(dates)),
             external_change_count: Some(changes.change_count),
             cut_off: self.create_cut_off(line, book_quantity, window, &ordering)?,
         });
@@ -209,8 +218,10 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         ordering: &mut Ordering,
     ) -> Result<(), PrepareError<H::Error>> {
         let is_pending = entry.sequence >= self.committed_ledger.get_next_sequence(self.depot);
-        let (adjustments, movements): (Vec<_>, Vec<_>) =
+        let (mut adjustments, movements): (Vec<_>, Vec<_>) =
             entry.iter_movements(line).partition(|movement| movement.kind == MovementKind::CountAdjustment);
+        // No count has made the adjustment for a shortage.
+        adjustments.retain(|adjustment| !adjustment.is_reversal || movements.iter().all(|it| it.is_reversal));
         // A pending entry that would be rejected now may still be applied in its block.
         let named_quantity = entry.entry.as_ref().and_then(|it| sum_named_quantity(&it.decode(), line));
         if movements.is_empty() && adjustments.is_empty() && !(entry.movements.is_empty() && named_quantity.is_some())

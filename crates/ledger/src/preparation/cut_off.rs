@@ -68,8 +68,25 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                 let uncertain_end_sequence = self.ledger.get_next_sequence(self.depot);
                 Window { uncertain_end_sequence, ..self.read_window(line, Some(end_sequence), Some(dates))? }
             }
-            (None, None, None) => return Ok(None),
+            (None, None, None) => {
+                let uncertain_end_sequence = self.ledger.get_next_sequence(self.depot);
+                // It was taken before its first try.
+                let first_sequence = self.history.get_request_time().first_try_sequence;
+                let Some(sequence) = first_sequence.filter(|&it| it < uncertain_end_sequence) else { return Ok(None) };
+                let window = self.read_window(line, Some(sequence), None)?;
+                Window { uncertain_end_sequence, dates: (window.dates.0, self.get_latest_date()), ..window }
+            }
         }))
+    }
+
+    /// Returns the later of the ledger's date and the depot's.
+    fn get_latest_date(&self) -> Date {
+        self.ledger.date().max(self.history.get_request_time().local_date.unwrap_or_default())
+    }
+
+    /// Returns the depot's date while the ledger's start date stands for it.
+    pub(super) fn find_date_before_start(&self) -> Option<Date> {
+        self.history.get_request_time().local_date.filter(|&date| date < self.ledger.start_date())
     }
 
     /// Reads the entries from `end_sequence` on, or without it those that were booked on the first of `dates` or later.
@@ -82,11 +99,11 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let (today, committed_end) = (self.ledger.date(), self.committed_ledger.get_next_sequence(self.depot));
         let counted_on = self.request.counted_on;
         let (mut entries, mut preceding_entry, mut first_sequence, mut following_date) =
-            (Vec::new(), None, committed_end, today);
+            (Vec::new(), None, committed_end, self.get_latest_date());
         // Of the entries of `counted_on`, only a stated cut-off tells which were booked after the count.
-        let may_precede_count = |date| {
-            counted_on.is_some_and(|counted_on| date < counted_on || date == counted_on && end_sequence.is_none())
-        };
+        let is_before_start = self.find_date_before_start().is_some();
+        let may_precede_count =
+            |date| counted_on.is_some_and(|it| date < it || (date == it || is_before_start) && end_sequence.is_none());
         let mut uncertain_end_sequence = may_precede_count(today).then(|| self.ledger.get_next_sequence(self.depot));
         let mut has_foreign_entry = false;
         let search_end = self.visit_history(committed_end, |entry| {
@@ -95,11 +112,12 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                 return ControlFlow::Break(());
             }
             first_sequence = entry.sequence;
-            // A sheet from a restored disk that had not caught up lacks the entries that another disk has sent.
-            if entry.entry.is_none() && self.request.after_sequence.is_some() {
+            // The time of a lost entry is unknown, and a sheet from a restored disk that had not caught up lacks it.
+            if entry.entry.is_none() {
                 has_foreign_entry = true;
                 uncertain_end_sequence.get_or_insert(entry.sequence + 1);
-            } else if !has_foreign_entry {
+            } else if !has_foreign_entry && entry.entry.as_ref().is_some_and(|it| it.decode().moves_stock()) {
+                // Any other entry may commit under a date that lags.
                 following_date = entry.date;
             }
             if may_precede_count(if end_sequence.is_some() { entry.date } else { entry.get_acceptance_date() }) {

@@ -44,6 +44,11 @@ pub trait DepotHistory {
     /// A failure of the storage.
     type Error;
 
+    /// Returns the time of the request that is being prepared.
+    fn get_request_time(&self) -> super::RequestTime {
+        super::RequestTime::default()
+    }
+
     /// Calls `visit` with the entries below `end_sequence`, newest first, until it breaks. Entries that nodes generate may
     /// be omitted. Returns `false` if it had to stop before an entry that is not stored.
     fn visit_entries(

@@ -11,6 +11,7 @@ mod offline;
 mod pending_ids;
 mod queue;
 mod receiver;
+mod request_time;
 mod sheet;
 mod statements;
 mod wording;
@@ -22,6 +23,7 @@ use slotledger_crypto::NodeIndex;
 pub use self::history::{Acceptance, DepotHistory, PastEntry};
 pub use self::offline::{OfflinePreview, OfflineRefusal, OfflineVerdict};
 pub use self::queue::QueuePreview;
+pub use self::request_time::RequestTime;
 use crate::{
     Count, EncodeError, EncodedEntry, Entry, EntryRequest, Ledger, Movement, MovementKind, OccurredOn, Question,
     Rejection, RequestError, Return, Reverse,
@@ -71,10 +73,8 @@ struct Preparation<'a, H: ?Sized> {
 }
 
 impl QueuePreview {
-    /// Returns the entry that the depot must append to this queue for `request`.
-    ///
-    /// An entry that will be rejected for a reason that has nothing to do with counts is returned too.
-    pub fn prepare_entry<H: DepotHistory + ?Sized>(
+    /// As [`Self::prepare_entry`], for a `request` whose fields state its time.
+    fn prepare_stated_entry<H: DepotHistory + ?Sized>(
         &mut self,
         request: &EntryRequest,
         history: &H,

@@ -67,6 +67,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
 
     fn collect_answers(&self, document: &Document) -> Result<CollectedAnswers, PrepareError<H::Error>> {
         let mut orders = Vec::with_capacity(document.undecided_goods.len());
+        let first_try_sequence = self.history.get_request_time().first_try_sequence;
         for undecided in &document.undecided_goods {
             let needs_history = matches!(undecided.count.origin, CountOrigin::EarlierRules { .. })
                 && (undecided.order != Order::Presumed || self.request.is_counted == Some(true));
@@ -75,6 +76,8 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                     Order::Decided { is_counted: false }
                 }
                 Order::Possible => Order::Open,
+                // The count's statement that everything was booked may have relied on the first try.
+                Order::Presumed if first_try_sequence.is_some_and(|it| it <= undecided.count.sequence) => Order::Open,
                 order => order,
             });
         }

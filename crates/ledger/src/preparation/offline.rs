@@ -47,6 +47,9 @@ pub enum OfflineRefusal {
     /// The target of a withdrawal is no such scan.
     #[error("target_id must name a household's issue that still waits for the ledger and is not withdrawn")]
     NoWaitingScan,
+    /// The entry would move other lots than its `expected_lots`.
+    #[error("{0}")]
+    UnexpectedLots(String),
     /// The entry breaks a rule.
     #[error(transparent)]
     Rejected(#[from] Rejection),
@@ -139,12 +142,12 @@ impl OfflinePreview {
         request: &EntryRequest,
         history: &H,
     ) -> Result<OfflineVerdict, PrepareError<H::Error>> {
-        let request = &EntryRequest { occurred_on: request.occurred_on.or(Some(OccurredOn::Now)), ..request.clone() };
-        let is_now = request.occurred_on == Some(OccurredOn::Now);
+        let stated_time = request.occurred_on;
         let is_supported = match request.kind {
-            EntryKind::Issue | EntryKind::Basket => is_now && request.household.is_some(),
-            EntryKind::Receive | EntryKind::Confirm => request.occurred_on != Some(OccurredOn::Unknown),
-            _ => false,
+            EntryKind::Issue | EntryKind::Basket => {
+                stated_time.is_none_or(|time| time == OccurredOn::Now) && request.household.is_some()
+            }
+            kind => matches!(kind, EntryKind::Receive | EntryKind::Confirm),
         };
         if !is_supported {
             return Ok(Err(OfflineRefusal::UnsupportedEntry));
@@ -156,22 +159,30 @@ impl OfflinePreview {
         if let Some(Err(refusal)) = request.household.map(|card| self.check_household(card)) {
             return Ok(Err(refusal));
         }
-        let (outcome, movements) = self.queue.execute_entries().predict_movements(depot, &live_entry);
+        let ledger = self.queue.execute_entries();
+        let (outcome, movements) = ledger.predict_movements(depot, &live_entry);
+        if let Outcome::Rejected(rejection) = outcome {
+            return Ok(Err(rejection.into()));
+        }
+        if let Some(Err(error)) =
+            request.expected_lots.as_ref().map(|it| ledger.check_expected_lots(depot, &live_entry, it))
+        {
+            return Ok(Err(OfflineRefusal::UnexpectedLots(error.to_string())));
+        }
         let (mut entry, mut facts) = (live_entry.decode(), Facts { offline_tag: Some(tag), ..live_entry.get_facts() });
-        if is_now {
+        if live_entry.get_occurred_on().is_none() {
+            // An offline entry needs a date, which must not follow a count that has seen its goods.
+            let counted_goods = movements.iter().filter(|it| it.kind == MovementKind::CountAdjustment);
+            let counts = counted_goods
+                .filter_map(|it| ledger.create_executor().find_last_count(depot, it.item, it.lot.as_ref()));
+            if let Some(count_date) = counts.map(|count| count.dates.1).min() {
+                return self
+                    .prepare_entry(&EntryRequest { occurred_on: Some(count_date.into()), ..request.clone() }, history);
+            }
             (facts.occurred_on, facts.answers) = (Some(date.into()), Answers::IgnoreCounts);
         }
-        match (&mut entry, outcome) {
-            // The sender may have booked the waybill since this node's last block.
-            (Entry::Confirm(_) | Entry::ConfirmLines(_), _) => {}
-            (_, Outcome::Rejected(rejection)) => return Ok(Err(rejection.into())),
-            (Entry::Issue(Issue { lines, .. }), Outcome::Applied) => {
-                let movements = movements.into_iter().filter(|movement| movement.kind == MovementKind::Issue);
-                *lines = movements
-                    .map(|it| Line { item: it.item, quantity: it.quantity.unsigned_abs(), lot: it.lot })
-                    .collect();
-            }
-            _ => {}
+        if let Entry::Issue(Issue { lines, .. }) = &mut entry {
+            *lines = list_issued_lines(lines, &movements, self.committed_ledger.rule_version());
         }
         Ok(Ok(entry.encode_with_facts(&facts).map_err(RequestError::from)?))
     }
@@ -227,4 +238,16 @@ impl OfflinePreview {
         let base_height = self.committed_ledger.height().try_into().unwrap_or(u32::MAX);
         OfflineTag { base_height, number: self.next_number, withdrawal: None }
     }
+}
+
+/// Returns a line for each lot that the issue of `lines` draws in `movements`. If those are too many for one entry, it keeps
+/// `lines`, from which rule version 5 draws the same lots.
+fn list_issued_lines(lines: &[Line], movements: &[crate::Movement], rule_version: u32) -> Vec<Line> {
+    let issues = movements.iter().filter(|movement| movement.kind == MovementKind::Issue);
+    let issued_lines = Vec::from_iter(issues.map(|it| Line {
+        item: it.item,
+        quantity: it.quantity.unsigned_abs(),
+        lot: it.lot.clone(),
+    }));
+    if issued_lines.len() > crate::MAX_BASKET_LINES && rule_version >= 5 { lines.to_vec() } else { issued_lines }
 }

@@ -52,6 +52,11 @@ impl QueuePreview {
         AfterSequence::new(sequence.min(self.get_first_sequence()), checksums)
     }
 
+    /// Iterates over the queued entries, oldest first.
+    pub fn iter_entries(&self) -> impl Iterator<Item = &EncodedEntry> {
+        self.entries.iter().flat_map(|entry| &entry.entry)
+    }
+
     /// Executes the entries that were appended since the last call, and returns the ledger after all entries.
     pub fn execute_entries(&mut self) -> &Ledger {
         let (depot, ledger) = (self.depot, self.next_ledger.as_ref().unwrap_or(&self.committed_ledger));

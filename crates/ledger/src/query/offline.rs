@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use crate::{Acknowledgement, CollectionPolicy, Date, EncodedEntry, Entry, Ledger, MAX_OFFLINE_DAYS};
+use crate::{
+    Acknowledgement, CollectionPolicy, Date, EncodedEntry, Entry, Ledger, MAX_OFFLINE_DAYS,
+    state::{BootEntries, SystemEntries},
+};
 
 /// What officers have decided about serving households without a commit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -48,18 +51,21 @@ impl Ledger {
 
     /// Returns a lower bound of the number of entries from `first_sequence` on that `depot`'s node has generated.
     pub fn count_generated_entries(&self, depot: NodeIndex, first_sequence: u64) -> u64 {
-        let crate::state::SystemEntries(sequences) = self.state.get(depot).unwrap_or_default();
+        let SystemEntries(sequences) = self.state.get(depot).unwrap_or_default();
         sequences.into_iter().filter(|&sequence| sequence >= first_sequence).count() as u64
     }
 
     /// Returns a lower bound of the number of `depot`'s entries from `first_sequence` up to its next boot entry.
     pub fn count_entries_before_boot(&self, depot: NodeIndex, first_sequence: u64) -> u64 {
-        let crate::state::SystemEntries(sequences) = self.state.get(depot).unwrap_or_default();
-        match sequences.partition_point(|&sequence| sequence < first_sequence) {
-            // The list is bounded, and earlier rules have none.
-            0 => 0,
-            index => sequences.get(index).copied().unwrap_or(self.get_next_sequence(depot)) - first_sequence,
-        }
+        let boots = self.state.get::<BootEntries>(depot).filter(|boots| boots.first_sequence <= first_sequence);
+        let sequences = match (boots, self.state.get(depot).unwrap_or_default()) {
+            (Some(boots), _) => boots.sequences,
+            // Any generated entry may be a boot entry. Their list is bounded, and earlier rules have none.
+            (None, SystemEntries(sequences)) if sequences.first().is_some_and(|&it| it < first_sequence) => sequences,
+            _ => return 0,
+        };
+        let boot_sequence = sequences.into_iter().find(|&sequence| sequence >= first_sequence);
+        boot_sequence.unwrap_or(self.get_next_sequence(depot)) - first_sequence
     }
 
     /// Returns the depots for whose acknowledgement a change waits.

@@ -9,7 +9,8 @@ impl EntryRequest {
     /// Returns whether the answer to a question could add content to the request.
     pub fn may_lack_answers(&self) -> bool {
         let lacks_lot = self.lines.as_ref().map_or(self.lot.is_none(), |lines| lines.iter().any(|it| it.lot.is_none()));
-        lacks_lot && self.may_be_asked_for_lots()
+        // The offline counter adds the lots and the date, and a retry may omit `is_offline`.
+        lacks_lot && (self.may_be_asked_for_lots() || self.household.is_some())
             || self.occurred_on == Some(OccurredOn::Now)
             || self.kind == EntryKind::Count && self.counted_on.is_none()
     }
@@ -40,7 +41,9 @@ impl EntryRequest {
     fn may_be_asked_for_lots(&self) -> bool {
         match self.kind {
             EntryKind::LateIssue | EntryKind::Transfer | EntryKind::WriteOff => true,
-            EntryKind::Issue | EntryKind::Basket => self.occurred_on.is_some(),
+            EntryKind::Issue | EntryKind::Basket => {
+                self.occurred_on.is_some() || self.get_stated_facts().occurred_on.is_some()
+            }
             _ => false,
         }
     }
@@ -48,7 +51,7 @@ impl EntryRequest {
 
 impl EncodedEntry {
     /// Returns [`Self::to_content`] without the stated dates and the lots of goods that leave. It is equal for a request
-    /// before and after its answers.
+    /// before and after its answers. An issue has one line for each item, since the offline counter splits lines by lot.
     pub fn to_unanswered_content(&self) -> Self {
         let mut entry = self.to_content().decode();
         let lines: &mut [Line] = match &mut entry {
@@ -61,6 +64,15 @@ impl EncodedEntry {
             _ => &mut [],
         };
         lines.iter_mut().for_each(|line| line.lot = None);
-        entry.encode().expect("removing lots keeps an entry valid")
+        let unmerged_content = entry.encode().expect("removing lots keeps an entry valid");
+        if let Entry::Issue(Issue { lines, .. }) = &mut entry {
+            for line in std::mem::take(lines) {
+                match lines.iter_mut().find(|other| other.item == line.item) {
+                    Some(other) => other.quantity = other.quantity.saturating_add(line.quantity),
+                    None => lines.push(line),
+                }
+            }
+        }
+        entry.encode().unwrap_or(unmerged_content)
     }
 }

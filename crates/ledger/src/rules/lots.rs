@@ -74,6 +74,8 @@ impl Executor<'_> {
         };
         match self.document.timing.occurred_on {
             OccurredOn::Now => false,
+            // The counter has drawn from the same stock, in the same order.
+            _ if self.document.facts.offline_tag.is_some() && self.has_version_5_rules() => false,
             OccurredOn::Date(date) if date < self.globals.date || cause.kind == MovementKind::LateIssue => true,
             OccurredOn::Date(_) | OccurredOn::Unknown => {
                 self.document.facts.answers.has_counted_goods()

@@ -206,3 +206,11 @@ pub(crate) struct CountRulesStart {
     /// By depot, the number of its entries, if some of them may be counts that the state has not logged.
     pub unlogged_end_sequences: Vec<u64>,
 }
+
+/// The sequence numbers of the latest boot entries of the depot with this identifier.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct BootEntries {
+    /// The list has every boot entry from this sequence number on.
+    pub first_sequence: u64,
+    pub sequences: Vec<u64>,
+}

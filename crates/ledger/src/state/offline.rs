@@ -113,3 +113,16 @@ impl Overdraw {
             * (i128::from(period.contains(&self.due_date)) - i128::from(period.contains(&self.period_start)))
     }
 }
+
+/// Identified by a depot and an item: what offline handovers have added to the stock, oldest first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Shortages(pub Vec<Shortage>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Shortage {
+    pub lot: Option<crate::LotCode>,
+    pub quantity: u64,
+    /// The height and the sequence number of the last of those handovers.
+    pub height: u32,
+    pub sequence: u64,
+}

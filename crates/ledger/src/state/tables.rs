@@ -117,4 +117,6 @@ define_tables! {
     ScheduledBundle: u64,
     UndoneEntries: NodeIndex,
     SignedBasis: u64,
+    Shortages: (NodeIndex, ItemIndex),
+    BootEntries: NodeIndex,
 }

@@ -39,7 +39,7 @@ fn movements_after_the_cut_off_are_kept() {
     valley.queue_request(0, create_issue(2, 5));
     assert_eq!(valley.compute_stock(0, sheet), 100_070);
     assert_eq!(valley.list_answered_stocks(0, &figure, "counted_entries"), [100_200, 100_070]);
-    assert_eq!(valley.compute_stock(0, create_count(100_200)), 100_200);
+    assert_eq!(valley.list_answered_stocks(0, &create_count(100_200), "counted_entries"), [100_200, 100_195]);
 }
 
 #[test]

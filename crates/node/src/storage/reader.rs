@@ -249,6 +249,10 @@ impl Store for Reader {
         ticket.map(|ticket| self.get_indexed_submission(ticket, |found| found.id.as_deref() == Some(id))).transpose()
     }
 
+    fn find_commit_height(&self, sequence: u64) -> Result<Option<u64>, StorageError> {
+        run_in_directory(&self.directory, || history::find_commit_height(&self.connection, sequence))
+    }
+
     fn has_source_after(&self, mut ticket: SubmissionNumber) -> Result<bool, StorageError> {
         loop {
             let select_page =

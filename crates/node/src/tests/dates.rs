@@ -115,7 +115,7 @@ fn hosts_without_a_chip_ask_after_a_reboot_and_not_after_a_restart() {
     put_date(node, SUPERVISOR, json!({"date": true_date, "time": "25:00"})).assert_problem(422, "HH:MM");
     put_date(node, SUPERVISOR, json!({"date": "2001-01-01"})).assert_problem(422, "start_date");
     let mut prediction = create_ration(17, 50);
-    prediction["current_date"] = json!(get_today());
+    prediction["current_date"] = json!(format!("{}@0", get_today()));
     assert_ne!(node.send_request("POST", "/v1/predictions", AUDITOR, &prediction.to_string()).status, 200);
 
     let reply = put_date(node, SUPERVISOR, json!({"date": true_date, "time": "09:30"})).json;

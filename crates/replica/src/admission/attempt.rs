@@ -2,7 +2,7 @@
 
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{DistinctFrom, RepetitionCheck, Role};
-use slotledger_ledger::{EntryRequest, Ledger, PastEntry};
+use slotledger_ledger::{EntryRequest, Ledger, PastEntry, RequestTime};
 
 use crate::calendar::{DateAnswer, HostClock};
 use crate::records::RunningTime;
@@ -99,11 +99,28 @@ pub(super) struct Context<'a, S> {
     /// The entries that have led from the ledger of `view` to `ledger`, oldest first. It is `None` outside a series.
     pub series_entries: Option<&'a [PastEntry]>,
     pub clock: HostClock,
+    pub request_time: RequestTime,
 }
+
+impl<S> Clone for Context<'_, S> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<S> Copy for Context<'_, S> {}
 
 impl<'a, S> Context<'a, S> {
     /// Returns the context of a draft that follows the node's queue.
     pub fn new(view: &'a View, store: &'a S, clock: HostClock) -> Self {
-        Self { view, store, depot: view.depot, ledger: &view.ledger, series_entries: None, clock }
+        Self {
+            view,
+            store,
+            depot: view.depot,
+            ledger: &view.ledger,
+            series_entries: None,
+            clock,
+            request_time: RequestTime::default(),
+        }
     }
 }

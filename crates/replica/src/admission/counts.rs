@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use slotledger_ledger::{DepotHistory, EncodedEntry, Ledger, PastEntry, PrepareError, QueuePreview};
+use slotledger_ledger::{DepotHistory, EncodedEntry, Ledger, PastEntry, PrepareError, QueuePreview, RequestTime};
 
 use super::attempt::{Context, Draft};
 use super::counted_ids;
@@ -45,6 +45,10 @@ pub(super) fn convert_error<E>(error: PrepareError<E>, ledger: &Ledger) -> Admis
 /// The stored entries, followed by those of a series.
 impl<S: Store> DepotHistory for Context<'_, S> {
     type Error = S::Error;
+
+    fn get_request_time(&self) -> RequestTime {
+        self.request_time
+    }
 
     fn visit_entries(
         &self,

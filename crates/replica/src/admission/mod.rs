@@ -96,7 +96,12 @@ impl Replica {
                 ledger.attribute_entry(depot, &ledger.resolve_request(request)?, &draft.submitted_by)
             }
             Some(height) => return Err(Refusal::MayBeRetry(height).into()),
-            None => self.prepare_entry(&Context::new(view, store, clock), draft)?,
+            None => {
+                let mut context = Context::new(view, store, clock);
+                context.request_time.first_try_sequence =
+                    retry::find_first_try_sequence(attempt, view, store).map_err(AdmissionError::Store)?;
+                self.prepare_entry(&context, draft)?
+            }
         };
         let created_unix_ms = draft.repetition.as_ref().map(|repetition| repetition.check.created_unix_ms);
         let sequence = self.queue.get_next_client_sequence(view, store).map_err(AdmissionError::Store)?;
@@ -191,6 +196,8 @@ impl Replica {
         draft: &Draft,
     ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
         let Context { view, depot, ledger, clock, .. } = *context;
+        let context = &mut { *context };
+        context.request_time.local_date = self.calendar.find_date_before_start(ledger, clock).or(view.local_date);
         if draft.request.is_offline || draft.request.offline_tag.is_some() {
             return self.prepare_offline_entry(context, draft);
         }

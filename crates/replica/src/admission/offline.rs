@@ -1,7 +1,9 @@
 //! Admits the entries of the offline counter, and their repeats after a lost disk.
 
+use std::ops::ControlFlow;
+
 use slotledger_http_api::Role;
-use slotledger_ledger::{EncodedEntry, EntryKind, EntryRequest, OfflineTag, RequestError};
+use slotledger_ledger::{EncodedEntry, EntryKind, EntryRequest, OfflineTag, PastEntry, RequestError};
 
 use super::attempt::{Context, Draft};
 use super::counts;
@@ -66,6 +68,8 @@ impl Replica {
         }
         // A count may have seen the goods since the first try.
         let request = EntryRequest { ignore_later_counts: false, ..draft.request.clone() };
+        let offline_tag = Some(self.select_free_tag(context, &request, tag)?);
+        let request = EntryRequest { offline_tag, ..request };
         let entry = counts::prepare_entry(context, &mut self.queue, &Draft { request, ..draft.clone() })?;
         // The entry is not overdue, so no hold keeps it for its date. Only the depot's own date can show that it was ahead.
         let (ledger_date, own_date) =
@@ -75,6 +79,43 @@ impl Replica {
             Some(date) => Err(ClosedReason::LedgerBehind(date, ledger_date).into()),
             None => Ok(entry),
         }
+    }
+
+    /// Returns the `tag` of the resent `request`, or a new one if another entry has it. A node that was started from an
+    /// image of its machine gives the tags of the entries that it lacks to others.
+    fn select_free_tag<S: Store>(
+        &mut self,
+        &Context { view, store, depot, ledger, .. }: &Context<S>,
+        request: &EntryRequest,
+        tag: OfflineTag,
+    ) -> Result<OfflineTag, AdmissionError<S::Error>> {
+        if request.kind == EntryKind::Reverse {
+            return Ok(tag);
+        }
+        let entry = ledger.resolve_request(request)?;
+        let get_position = |entry: &EncodedEntry| entry.get_offline_tag().map(|it| (it.base_height, it.number));
+        let preview = self.queue.get_preview(view, store).map_err(AdmissionError::Store)?;
+        let find_queued_entry =
+            |number| preview.iter_entries().find(|it| get_position(it) == Some((tag.base_height, number)));
+        let mut holder = find_queued_entry(tag.number).cloned();
+        if holder.is_none()
+            && ledger.is_offline_tag_booked(depot, tag)
+            && store.get_unmatched_height(&entry).map_err(AdmissionError::Store)? <= Some(tag.base_height.into())
+        {
+            let mut visit = |past_entry: PastEntry| {
+                holder = past_entry.entry.filter(|it| get_position(it) == get_position(&entry));
+                if holder.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            };
+            store.visit_entries(ledger.get_next_sequence(depot), &mut visit).map_err(AdmissionError::Store)?;
+        }
+        if holder.is_none_or(|holder| holder.to_unanswered_content() == entry.to_unanswered_content()) {
+            return Ok(tag);
+        }
+        // The counter numbers its entries from 0, and other devices may still resend those.
+        let mut tags = (0..=u16::MAX).rev().map(|number| OfflineTag { number, ..tag });
+        let free_tag =
+            tags.find(|&it| find_queued_entry(it.number).is_none() && !ledger.is_offline_tag_booked(depot, it));
+        Ok(free_tag.ok_or(Refusal::OfflineQueueFull)?)
     }
 
     /// Refuses every household's issue while a device may hold an offline entry that this disk lacks. A handover may be

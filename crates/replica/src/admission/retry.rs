@@ -1,7 +1,7 @@
 //! Recognizes a retry, with or without the answers that its first try received, so that it never applies twice.
 
 use slotledger_core_api::SubmissionNumber;
-use slotledger_ledger::{EncodedEntry, EntryRequest, ItemHistory, Ledger, RepeatMatch};
+use slotledger_ledger::{EncodedEntry, EntryKind, EntryRequest, ItemHistory, Ledger, OccurredOn, RepeatMatch};
 
 use super::attempt::Attempt;
 use crate::records::{RequestHash, Submission, SubmissionState};
@@ -106,4 +106,29 @@ pub(super) fn find_lost_try<S: Store>(
         height = height.max(gap_height).max(store.search_unmatched_entries(first_tried_height.unwrap_or(0), is_match)?);
     }
     Ok(height)
+}
+
+/// Returns the depot's first sequence number that may not have committed before the first try of `attempt`, if that is a retry.
+pub(super) fn find_first_try_sequence<S: Store>(
+    attempt: &Attempt,
+    view: &View,
+    store: &S,
+) -> Result<Option<u64>, S::Error> {
+    // A series states a height at the first try too, and the goods of a live issue have not left.
+    let is_live_issue = matches!(attempt.draft.request.kind, EntryKind::Issue | EntryKind::Basket)
+        && attempt.draft.request.occurred_on != Some(OccurredOn::Unknown);
+    let height = attempt.first_tried_height.filter(|_| attempt.previous_id.is_none() && !is_live_issue);
+    let Some(height) = height else { return Ok(None) };
+    let mut sequences = 0..view.ledger.get_next_sequence(view.depot);
+    if height >= view.ledger.height() {
+        return Ok(Some(sequences.end));
+    }
+    while !sequences.is_empty() {
+        let sequence = sequences.start.midpoint(sequences.end);
+        match store.find_commit_height(sequence)? {
+            Some(commit_height) if commit_height <= height => sequences.start = sequence + 1,
+            _ => sequences.end = sequence,
+        }
+    }
+    Ok(Some(sequences.end))
 }

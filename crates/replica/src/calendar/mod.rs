@@ -64,6 +64,8 @@ pub struct Calendar {
     overdue_ticket: SubmissionNumber,
     /// Whether a new entry would wait behind a hold while the ledger runs, and so might be late.
     is_queue_held: bool,
+    /// By date, the monotonic time of the last question that has offered it.
+    offered_dates: std::collections::BTreeMap<Date, i64>,
     alarm: DateAlarm,
 }
 
@@ -92,6 +94,20 @@ impl Calendar {
     /// Returns the depot's date at `clock` and its source, or `None` if it has no source.
     pub fn get_own_date(&self, ledger: &Ledger, clock: HostClock) -> Option<(Date, DateSource)> {
         self.sources.get_date(ledger, clock)
+    }
+
+    /// Returns the date of another source that contradicts the depot's at `clock`, and that no statement has refuted.
+    pub(crate) fn find_earlier_date(&self, ledger: &Ledger, clock: HostClock) -> Option<Date> {
+        self.sources.find_earlier_date(ledger, clock)
+    }
+
+    /// Returns the date that the depot's clocks show at `clock`, while the ledger's start date stands for it.
+    pub(crate) fn find_date_before_start(&self, ledger: &Ledger, clock: HostClock) -> Option<Date> {
+        let date = match self.get_own_date(ledger, clock).filter(|_| self.sources.statement().is_none())? {
+            (_, DateSource::HostClock) => DateSources::get_host_date(ledger, clock),
+            _ => self.sources.iter_device_dates(ledger, clock.monotonic_us).max()?,
+        };
+        (date < ledger.start_date()).then_some(date)
     }
 
     /// Returns whether the host's clock has been shown to lack no time. It is then continuous until the host reboots.

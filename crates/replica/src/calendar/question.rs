@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, de};
 use serde_json::json;
-use slotledger_ledger::{Answer, Date, DateError, Ledger, Question};
+use slotledger_ledger::{Answer, Date, Ledger, Question};
 
 use super::sources::DateSources;
 use super::{Calendar, HostClock};
@@ -40,19 +40,25 @@ pub enum DateRefusal {
 pub struct DateAnswer {
     /// `None` if today's date is none of those that the question offered.
     date: Option<Date>,
-    /// The monotonic time of the question, or `None` if the client states the date unasked.
-    asked_us: Option<i64>,
+    /// The monotonic time of the question.
+    asked_us: i64,
 }
 
-impl FromStr for DateAnswer {
-    type Err = DateError;
+/// The text is no [`DateAnswer`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid current_date {0:?}: copy it from an answer to the node's question")]
+pub struct DateAnswerError(String);
 
-    fn from_str(text: &str) -> Result<Self, DateError> {
-        match text.split_once('@').and_then(|(date, time)| Some((date, time.parse().ok()?))) {
-            Some((OTHER_DATE, asked_us)) => Ok(Self { date: None, asked_us: Some(asked_us) }),
-            Some((date, asked_us)) => Ok(Self { date: Some(date.parse()?), asked_us: Some(asked_us) }),
-            None => Ok(Self { date: Some(text.parse()?), asked_us: None }),
-        }
+impl FromStr for DateAnswer {
+    type Err = DateAnswerError;
+
+    fn from_str(text: &str) -> Result<Self, DateAnswerError> {
+        let parse_parts = || {
+            let (date, time) = text.split_once('@')?;
+            let date = if date == OTHER_DATE { None } else { Some(date.parse().ok()?) };
+            Some(Self { date, asked_us: time.parse().ok()? })
+        };
+        parse_parts().ok_or_else(|| DateAnswerError(text.to_owned()))
     }
 }
 
@@ -64,28 +70,33 @@ impl<'de> Deserialize<'de> for DateAnswer {
 
 impl DateAnswer {
     fn is_current(self, now_us: i64) -> bool {
-        self.asked_us.is_none_or(|asked_us| (0..ANSWER_TIMEOUT_US).contains(&now_us.saturating_sub(asked_us)))
+        (0..ANSWER_TIMEOUT_US).contains(&now_us.saturating_sub(self.asked_us))
     }
 }
 
 impl Calendar {
-    /// Takes `answer` as a statement, unless it is outdated or a later one has been made.
+    /// Takes `answer` as a statement, unless no question has offered it, it is outdated, or a later one has been made.
     pub(super) fn record_answer(
         &mut self,
         ledger: &Ledger,
         answer: DateAnswer,
         clock: HostClock,
     ) -> Result<(), DateRefusal> {
-        let is_superseded =
-            self.sources.statement().zip(answer.asked_us).is_some_and(|(it, asked_us)| it.monotonic_us >= asked_us);
-        match answer.date.filter(|_| answer.is_current(clock.monotonic_us) && !is_superseded) {
+        let is_superseded = self.sources.statement().is_some_and(|it| it.monotonic_us >= answer.asked_us);
+        let is_offered = |date: &Date| self.offered_dates.get(date).is_some_and(|&last_us| answer.asked_us <= last_us);
+        match answer.date.filter(|date| is_offered(date) && answer.is_current(clock.monotonic_us) && !is_superseded) {
             Some(date) => self.state_date(ledger, date, None, clock),
             None => Ok(()),
         }
     }
 
     /// Returns the reply to an entry that must wait for the date, and whose request has `answer`.
-    pub(super) fn create_refusal(&self, ledger: &Ledger, answer: Option<DateAnswer>, clock: HostClock) -> DateRefusal {
+    pub(super) fn create_refusal(
+        &mut self,
+        ledger: &Ledger,
+        answer: Option<DateAnswer>,
+        clock: HostClock,
+    ) -> DateRefusal {
         let now_us = clock.monotonic_us;
         let is_answered = answer.is_some_and(|answer| answer.is_current(now_us))
             || self.sources.statement().is_some_and(|it| now_us - it.monotonic_us < ANSWER_TIMEOUT_US);
@@ -116,12 +127,14 @@ impl Calendar {
         )
     }
 
-    fn create_question(&self, ledger: &Ledger, clock: HostClock) -> Question {
+    fn create_question(&mut self, ledger: &Ledger, clock: HostClock) -> Question {
         let now_us = clock.monotonic_us;
         let mut dates =
             BTreeSet::from([ledger.date(), ledger.date().add_days(1), DateSources::get_host_date(ledger, clock)]);
         dates.extend(self.get_own_date(ledger, clock).map(|(date, _)| date));
         dates.extend(self.sources.iter_device_dates(ledger, now_us).chain(ledger.get_date_status().disputing_date));
+        self.offered_dates.retain(|_, last_us| now_us - *last_us < ANSWER_TIMEOUT_US);
+        self.offered_dates.extend(dates.iter().map(|&date| (date, now_us)));
         let create_answer = |label, value| Answer::new(label, json!({"current_date": format!("{value}@{now_us}")}));
         let answers =
             dates.range(ledger.start_date()..).map(|date| create_answer(date.format_in_full(), date.to_string()));

@@ -149,10 +149,7 @@ impl DateSources {
         if let Some(unix_ms) = self.get_stated_time_ms(ledger, now_us) {
             return Some((Reading { unix_ms, monotonic_us: now_us }.get_date(ledger, now_us)?, DateSource::Statement));
         }
-        let is_unrefuted = |reading: &Reading| {
-            self.statement.is_none_or(|it| reading.get_date(ledger, it.monotonic_us) == Some(it.date))
-        };
-        let get_date = |reading: Reading| reading.get_date(ledger, now_us).filter(|_| is_unrefuted(&reading));
+        let get_date = |reading| self.get_unrefuted_date(ledger, reading, now_us);
         let signed_in_date = self.iter_signed_in_devices(now_us).filter_map(get_date).max();
         let host_date =
             get_date(Reading::from_host(clock)).filter(|_| clock.is_continuous || self.is_host_clock_confirmed);
@@ -165,6 +162,22 @@ impl DateSources {
             .or(host_date.map(|date| (date, DateSource::HostClock)))
             .or_else(get_last_device_date)
             .or_else(|| self.statement.filter(|it| it.is_current(now_us)).map(|it| (it.date, DateSource::Statement)))
+    }
+
+    /// Returns the date of a source that is behind the depot's date by more than the skew of clocks, and may yet be right.
+    pub fn find_earlier_date(&self, ledger: &Ledger, clock: HostClock) -> Option<Date> {
+        let (now_us, (own_date, _)) =
+            (clock.monotonic_us, self.get_date(ledger, clock).filter(|it| it.1 != DateSource::Statement)?);
+        let host = Some(Reading::from_host(clock)).filter(|_| clock.is_continuous || self.is_host_clock_confirmed);
+        let readings = self.devices.values().copied().chain(host);
+        let dates = readings.filter_map(|reading| self.get_unrefuted_date(ledger, reading, now_us + MAX_CLOCK_SKEW_US));
+        dates.filter(|date| (ledger.date()..own_date).contains(date)).min()
+    }
+
+    /// Returns the date of `reading` at `time_us`, unless it has contradicted the statement.
+    fn get_unrefuted_date(&self, ledger: &Ledger, reading: Reading, time_us: i64) -> Option<Date> {
+        let is_unrefuted = self.statement.is_none_or(|it| reading.get_date(ledger, it.monotonic_us) == Some(it.date));
+        reading.get_date(ledger, time_us).filter(|_| is_unrefuted)
     }
 
     /// Returns the date that the host's clock shows, whether or not that is a source.

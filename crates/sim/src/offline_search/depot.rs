@@ -109,17 +109,23 @@ impl Depot {
         clock: HostClock,
     ) -> Result<Submission, Refusal> {
         let draft = Draft::new(serde_json::from_value(request).unwrap(), "amina".to_owned(), role);
-        let (attempt, mut submissions) =
-            (Attempt::new(id.to_owned(), Some(self.view.ledger.height()), draft), Vec::new());
+        let attempt = Attempt::new(id.to_owned(), Some(self.view.ledger.height()), draft);
+        self.submit_attempt(&attempt, clock).map(|submission| submission.expect("a first try is recorded"))
+    }
+
+    /// Returns the submission of `attempt`, or `None` if the node answers `unknown` and records nothing.
+    pub fn submit_attempt(&mut self, attempt: &Attempt, clock: HostClock) -> Result<Option<Submission>, Refusal> {
+        let mut submissions = Vec::new();
         let submit = |submission| {
             submissions.push(submission);
             Ok(())
         };
-        let result = self.replica.admit_request(&self.view, &self.disk, &attempt, clock, submit);
+        let result = self.replica.admit_request(&self.view, &self.disk, attempt, clock, submit);
         self.store_submissions(submissions);
         match result {
-            Ok(Admitted::Submission(ticket)) => Ok(self.disk.get_submission(ticket).unwrap().clone()),
-            Ok(admitted) => panic!("{id} was admitted as {admitted:?}"),
+            Ok(Admitted::Submission(ticket)) => Ok(self.disk.get_submission(ticket).cloned()),
+            Ok(Admitted::Unknown(_)) => Ok(None),
+            Ok(Admitted::Deferred) => panic!("{} was deferred", attempt.id),
             Err(AdmissionError::Refused(refusal)) => Err(refusal),
         }
     }

@@ -3,8 +3,10 @@
 //!
 //! `FIRST_SEED` and `SEED_COUNT` in the environment select other seeds, and `TRACE_EVENTS` prints each history.
 
+mod admission;
 mod depot;
 mod recovery;
+mod times;
 mod truth;
 mod withdrawals;
 
@@ -37,6 +39,11 @@ fn create_key(index: u8) -> SecretKey {
 }
 
 fn create_genesis() -> Genesis {
+    create_genesis_with(Vec::new())
+}
+
+/// Returns the genesis whose catalog has `other_items` after the rice.
+fn create_genesis_with(other_items: Vec<Item>) -> Genesis {
     let keys = Vec::from_iter((0..=NODE_COUNT as u8).map(|index| ProvenKey::new(&create_key(index))));
     let (officer_key, node_keys) = keys.split_last().unwrap();
     let rice = Item::new("rice", Category::Ration, "g", OPENING_STOCK).with_limit(SHARE, PERIOD_DAYS);
@@ -44,7 +51,7 @@ fn create_genesis() -> Genesis {
         |card| Registration { card: Card::Number(card), size: 1 + card as u8 % 4, home_depot: Some((card / 6) as u16) };
     Genesis::from_parameters(GenesisParameters {
         start_date: "2027-03-01".parse().unwrap(),
-        catalog: Catalog { items: vec![rice], ..Catalog::default() },
+        catalog: Catalog { items: [vec![rice], other_items].concat(), ..Catalog::default() },
         households: Vec::from_iter((0..HOUSEHOLD_COUNT).map(register)).into(),
         ..GenesisParameters::from_proven_keys(node_keys, std::slice::from_ref(officer_key), 1)
     })
@@ -72,6 +79,8 @@ struct World {
     sites: Vec<Site>,
     truth: Truth,
     day: u16,
+    /// The number of days by which day 0 precedes the start date.
+    early_day_count: u16,
     step_count: u64,
     id_count: u64,
     card_count: u64,
@@ -106,6 +115,7 @@ impl World {
             genesis_ledger,
             truth: Truth::default(),
             day: 0,
+            early_day_count: 0,
             step_count: 0,
             id_count: DEPOT_COUNT.into(),
             card_count: HOUSEHOLD_COUNT,
@@ -130,7 +140,9 @@ impl World {
     }
 
     fn get_clock(&self) -> HostClock {
-        let midnight_ms = u64::from(self.genesis_ledger.date().add_days(self.day).to_epoch_days()) * 86_400_000;
+        let midnight_ms = u64::from(
+            self.genesis_ledger.date().add_days(self.day).subtract_days(self.early_day_count).to_epoch_days(),
+        ) * 86_400_000;
         let unix_ms = midnight_ms + 3_600_000 + self.step_count * 5000;
         HostClock { unix_ms, monotonic_us: unix_ms as i64 * 1000, is_continuous: true }
     }

@@ -1,6 +1,6 @@
 //! What restarts, checkpoints, lost disks and backlogs may cost a depot's accepted entries.
 
-use rand::Rng;
+use rand::{Rng, seq::SliceRandom};
 use serde_json::{Value, json};
 use slotledger_http_api::Role;
 use slotledger_replica::{ClosedReason, Refusal, SubmissionState};
@@ -8,7 +8,7 @@ use slotledger_replica::{ClosedReason, Refusal, SubmissionState};
 use super::{Depot, World, create_genesis};
 
 impl World {
-    fn create_running(seed: u64) -> Self {
+    pub(super) fn create_running(seed: u64) -> Self {
         let mut world = Self::new(&create_genesis(), seed);
         world.start_day(0);
         world.drain_queues();
@@ -16,7 +16,7 @@ impl World {
     }
 
     /// Cuts depot 0 off and opens its counter.
-    fn start_outage(&mut self) {
+    pub(super) fn start_outage(&mut self) {
         let clock = self.get_clock();
         self.sites[0].return_day = u16::MAX;
         self.depots[0].review_state(false, clock);
@@ -25,9 +25,26 @@ impl World {
         self.depots[0].store_offline_state();
     }
 
-    fn restart_with_intact_disk(&mut self) {
+    pub(super) fn restart_with_intact_disk(&mut self) {
         self.depots[0] =
             Depot::boot(0, self.depots[0].take_backup(), Some(self.depots[0].get_record()), self.create_id());
+    }
+
+    /// Replaces the disk of depot 0, and lets the node catch up.
+    pub(super) fn lose_disk(&mut self) {
+        self.depots[0] = Depot::boot(0, Depot::create_empty_disk(&self.genesis_ledger), None, self.create_id());
+        self.wait_for_recovery();
+    }
+
+    /// Writes off the rice of depot 0 but for `quantity`.
+    pub(super) fn reduce_stock(&mut self, quantity: u64) {
+        let quantity = self.get_ledger().get_stock(0, 0) - quantity;
+        self.submit_request(
+            0,
+            json!({"kind": "write_off", "item": "rice", "quantity": quantity, "occurred_on": "now"}),
+        )
+        .unwrap();
+        self.drain_queues();
     }
 
     /// Commits the first `count` entries that depot 0 can send, in a block that it does not receive.
@@ -39,7 +56,7 @@ impl World {
         ids
     }
 
-    fn wait_for_recovery(&mut self) {
+    pub(super) fn wait_for_recovery(&mut self) {
         self.sites[0].return_day = 0;
         while !self.depots[0].view.is_recovered {
             self.run_round();
@@ -66,6 +83,14 @@ fn intact_disk_gives_up_only_the_entries_that_a_gap_holds() {
             let quantity = world.rng.random_range(1..4);
             ids.push(world.submit_request(0, create_receipt(quantity)).unwrap().0);
             stock += quantity;
+            // The node queues its acknowledgement of a move between the clients' entries.
+            if world.rng.random_bool(0.1) {
+                let card = world.rng.random_range(0..6);
+                world.apply_operation(json!({"update": {"register_households": {"card": card, "home_depot": 1}}}));
+                let clock = world.get_clock();
+                world.depots[0].receive_blocks(&world.chain, world.chain.len() as u64);
+                world.depots[0].review_state(true, clock);
+            }
         }
         let mut skipped_ids = Vec::new();
         for _ in 0..3 {
@@ -109,8 +134,7 @@ fn counter_serves_until_its_backlog_has_drained() {
 #[test]
 fn tally_row_waits_for_the_resent_handovers() {
     let mut world = World::create_running(0);
-    world.depots[0] = Depot::boot(0, Depot::create_empty_disk(&world.genesis_ledger), None, world.create_id());
-    world.wait_for_recovery();
+    world.lose_disk();
     let row = json!({"kind": "late_issue", "item": "rice", "quantity": 1, "household": 0, "issued_on": "2027-03-01"});
     assert_eq!(world.submit_request(0, row.clone()).unwrap_err(), Refusal::Closed(ClosedReason::AwaitsResend));
     world.follow_devices(0);
@@ -131,4 +155,66 @@ fn image_whose_later_entries_have_committed_awaits_a_resend() {
     let scan = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 0});
     let result = world.depots[0].submit_request("scan", scan, Role::Clerk, clock);
     assert_eq!(result.unwrap_err(), Refusal::Closed(ClosedReason::AwaitsResend));
+}
+
+#[test]
+fn every_order_of_resends_gives_the_physical_stock() {
+    for seed in 0..60 {
+        let mut world = World::create_running(seed);
+        let mut stock = world.rng.random_range(0..30);
+        world.reduce_stock(stock);
+        world.start_outage();
+        for _ in 0..world.rng.random_range(2..80) {
+            let (quantity, card) = (world.rng.random_range(1..20), world.rng.random_range(0..6));
+            if world.rng.random_bool(0.35) {
+                world
+                    .submit_request(
+                        0,
+                        json!({"kind": "receive", "item": "rice", "quantity": quantity, "is_offline": true}),
+                    )
+                    .unwrap();
+                stock += quantity;
+            } else if world.submit_request(0, create_offline_issue(card, quantity)).is_ok() {
+                stock -= quantity;
+            }
+        }
+        let count = world.rng.random_range(0..5);
+        world.commit_unseen_entries(count);
+        let mut entries = std::mem::take(&mut world.sites[0].kept_entries);
+        entries.shuffle(&mut world.rng);
+        world.lose_disk();
+        for (id, entry) in entries {
+            let clock = world.get_clock();
+            world.depots[0].submit_request(&id, entry, Role::Supervisor, clock).unwrap();
+            // Some devices turn up after the supervisor's statement.
+            if world.rng.random_bool(0.1) {
+                world.drain_queues();
+            }
+        }
+        world.drain_queues();
+        assert_eq!(world.get_ledger().get_stock(0, 0), stock, "seed {seed}");
+    }
+}
+
+#[test]
+fn handover_is_booked_although_an_image_has_reused_its_tag() {
+    for is_committed in [false, true] {
+        let mut world = World::create_running(0);
+        let stock = world.get_ledger().get_stock(0, 0);
+        world.start_outage();
+        let (image, record) = (world.depots[0].take_backup(), world.depots[0].get_record());
+        world.submit_request(0, create_offline_issue(0, 50)).unwrap();
+        let (id, entry) = world.sites[0].kept_entries.pop().unwrap();
+        world.depots[0] = Depot::boot(0, image, Some(record), world.create_id());
+        world.submit_request(0, create_offline_issue(1, 20)).unwrap();
+        world.commit_unseen_entries(1);
+        world.depots[0].receive_blocks(&world.chain, world.chain.len() as u64);
+        if is_committed {
+            world.drain_queues();
+        }
+        let clock = world.get_clock();
+        world.depots[0].submit_request(&id, entry, Role::Supervisor, clock).unwrap();
+        world.drain_queues();
+        assert_eq!(world.get_ledger().get_stock(0, 0), stock - 70);
+    }
 }

@@ -7,6 +7,7 @@ mod entitlements;
 mod holds;
 mod issue;
 mod overdraws;
+mod shortages;
 mod tags;
 mod withdrawal;
 

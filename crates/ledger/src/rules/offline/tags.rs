@@ -19,6 +19,13 @@ impl Executor<'_> {
         self.transaction.get((depot, group)).is_some_and(|BookedTags(bits)| bits & bit != 0)
     }
 
+    /// Returns whether the depot has booked an entry that its counter accepted after the one with `tag`.
+    pub(super) fn has_later_tag(&self, tag: OfflineTag) -> bool {
+        let (group, bit) = get_position(tag);
+        let mut groups = self.transaction.scan::<BookedTags>((self.depot, group)..=(self.depot, (u32::MAX, u16::MAX)));
+        groups.any(|((_, other), BookedTags(bits))| other > group || bits / bit > 1)
+    }
+
     /// Records `tag`, unless an entry of the depot with that tag was applied or may have been.
     pub fn record_tag(&mut self, tag: OfflineTag) -> Result<(), Rejection> {
         let (group, bit) = get_position(tag);

@@ -52,3 +52,20 @@ pub fn visit_entries(
     })?;
     Ok(result.unwrap_or(gap_height.is_none() || first_sequence == 0))
 }
+
+/// Implements [`slotledger_replica::Store::find_commit_height`].
+pub fn find_commit_height(connection: &Connection, sequence: u64) -> Result<Option<u64>, StorageFault> {
+    let mut statement =
+        connection.prepare_cached("SELECT sequence, ticket FROM effects WHERE sequence >= ?1 ORDER BY sequence")?;
+    for row in statement.query_map([sequence], |row| row.try_into())? {
+        let (sequence, ticket): (u64, u64) = row?;
+        let submission = match select_submissions(connection, "ticket = ?1", [ticket])?.pop() {
+            None => super::unmatched_entries::select_entry(connection, sequence)?,
+            submission => submission,
+        };
+        if let Some(SubmissionState::Committed(position, _)) = submission.map(|submission| submission.state) {
+            return Ok(Some(position.height));
+        }
+    }
+    Ok(None)
+}

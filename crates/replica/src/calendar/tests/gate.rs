@@ -227,3 +227,12 @@ fn document_of_the_new_day_waits_for_the_ledger_instead_of_being_refused_as_a_fu
     });
     assert_eq!(results, [true, false]);
 }
+
+#[test]
+fn answer_states_nothing_unless_a_question_has_offered_its_date() {
+    let mut valley = Valley::new(7, 0);
+    valley.run_for(60);
+    let answer = format!("{}@{}", get_date(40), 1000 * valley.now_ms);
+    assert_eq!(valley.submit_ration(0, Some(&answer)), "accepted");
+    assert!(get_date(40).to_string().parse::<crate::DateAnswer>().is_err());
+}
