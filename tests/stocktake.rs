@@ -38,7 +38,8 @@ fn stocktake_confirms_an_arrived_truck_keeps_later_issues_and_asks_one_question(
     let output = run_line(&cluster, "stocktake open");
     assert!(String::from_utf8_lossy(&output.stderr).contains(&format!("{option}: ")), "{output:?}");
     assert!(
-        expect_success(output).starts_with("kind,item,lot,expires_on,quantity,after_sequence,date,unit\ncount,rice,")
+        expect_success(output)
+            .starts_with("kind,item,lot,expires_on,quantity,after_sequence,date,unit,depot\ncount,rice,")
     );
     expect_success(run_line(&cluster, &format!("stocktake open {option} --output {}", path.display())));
     expect_failure(run_line(&cluster, &format!("stocktake open {option}")), "confirmed already");
@@ -116,4 +117,57 @@ fn submit_prompts_at_a_terminal() {
         expect_success(process.wait_with_output().unwrap()).contains("Type the number of your answer, from 1 to 2")
     );
     assert_eq!(get_stock(&cluster.get_client(0), 0, "rice"), 900);
+}
+
+#[test]
+fn sheet_names_its_depot_units_and_lots_and_its_import_prints_the_differences() {
+    let cluster = TestCluster::start(4);
+    let receive_lot = |depot, lot: &str, expires_on: &str| {
+        let fields =
+            json!({"kind": "receive", "item": "amoxicillin", "quantity": 10, "lot": lot, "expires_on": expires_on});
+        cluster.commit_entry(depot, &format!("{lot}-{depot}"), &fields);
+    };
+    ["2026-11", "-A1", "007", "B7"].into_iter().for_each(|lot| receive_lot(0, lot, "2099-01-31"));
+    receive_lot(1, "B7", "2099-01-01");
+    let transfer = json!({"kind": "transfer", "counterparty": 0, "item": "amoxicillin", "quantity": 10});
+    let waybill = cluster.commit_entry(1, "truck", &transfer).sequence.unwrap();
+    let client = cluster.get_client(0);
+    wait_until("the waybill is open", || client.get_stocktake().ok().filter(|it| it.content.waybills.len() == 1));
+    let sheet = expect_success(run_line(&cluster, &format!("stocktake open --confirm 1/{waybill}")));
+    assert!(sheet.contains(",'2026-11,") && sheet.contains(",'007,"), "{sheet}");
+    assert_eq!(sheet.matches(",B7,").count(), 1, "{sheet}");
+
+    let fill_row = |line: &str| {
+        let mut cells = Vec::from_iter(line.split(','));
+        cells[4] = match cells[1] {
+            "amoxicillin" => "9",
+            "oil" => "8998.5",
+            _ => cells[4],
+        };
+        cells.join(",") + "\n"
+    };
+    let path = cluster.get_path("sheet.csv");
+    fs::write(&path, String::from_iter(sheet.lines().map(fill_row))).unwrap();
+    let arguments = ["import", path.to_str().unwrap(), "--has-unbooked-documents", "false"];
+    expect_failure(cluster.run_command(1, &arguments), "depot is 0, but the node is depot 1");
+    let output = expect_success(cluster.run_command(0, &arguments));
+    assert!(output.contains("counted 8998.5 l of oil, a difference of -1.5 l"), "{output}");
+    assert!(output.contains("in lot B7, a difference of -11 dose"), "{output}");
+    assert_eq!(["amoxicillin", "oil"].map(|item| get_stock(&client, 0, item)), [36, 8_998_500]);
+}
+
+#[test]
+fn answer_about_one_waybill_does_not_apply_to_the_next() {
+    let cluster = TestCluster::start(4);
+    let options = [(1, 100), (2, 700)].map(|(depot, quantity)| {
+        let transfer = json!({"kind": "transfer", "counterparty": 0, "item": "rice", "quantity": quantity});
+        format!("--confirm {depot}/{}", cluster.commit_entry(depot, "truck", &transfer).sequence.unwrap())
+    });
+    let client = cluster.get_client(0);
+    wait_until("both waybills are open", || client.get_stocktake().ok().filter(|it| it.content.waybills.len() == 2));
+    expect_success(run_line(&cluster, "submit count rice 100100 --has-unbooked-documents true"));
+    let output = run_line(&cluster, &format!("stocktake open {} --is-counted true", options.join(" ")));
+    expect_failure(output, "700 kg");
+    expect_success(run_line(&cluster, &format!("stocktake open {} --is-counted false", options[1])));
+    assert_eq!(get_stock(&client, 0, "rice"), 100_800);
 }

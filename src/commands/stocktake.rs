@@ -5,11 +5,12 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use serde_json::json;
-use slotledger_client::{Client, EntryStatus};
-use slotledger_http_api::Stocktake;
-use slotledger_ledger::{Catalog, EntryKind, EntryRequest, LineRequest, WaybillView};
-use slotledger_records::spreadsheet::SpreadsheetWriter;
+use serde_json::{Value, json};
+use slotledger_client::{Client, ClientError, EntryStatus};
+use slotledger_crypto::NodeIndex;
+use slotledger_http_api::{Stocktake, StocktakeRow};
+use slotledger_ledger::{Catalog, EntryKind, EntryRequest, Item, LineRequest, WaybillView};
+use slotledger_records::spreadsheet::{SpreadsheetWriter, protect_code};
 
 use crate::answer_arguments::AnswerArguments;
 use crate::bulk_submission::TimeoutArguments;
@@ -17,7 +18,7 @@ use crate::connection::ConnectionArguments;
 use crate::output::{format_quantity, print_diagnostic, print_json};
 use crate::questions::answer_questions;
 
-const COLUMNS: &str = "kind,item,lot,expires_on,quantity,after_sequence,date,unit";
+const COLUMNS: &str = "kind,item,lot,expires_on,quantity,after_sequence,date,unit,depot";
 
 /// Count this depot's stock
 #[derive(clap::Args)]
@@ -33,7 +34,7 @@ enum Command {
 
 /// Print the sheet for a count that starts now, and list the open waybills to this depot
 ///
-/// Write into the column `quantity` what was in the store when you opened the sheet, and pass the file to `import`.
+/// Write into the column `quantity`, in the row's `unit`, what was in the store when you opened the sheet, and pass the file to `import`.
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
 struct OpenArguments {
@@ -65,8 +66,9 @@ pub fn run(Arguments { command: Command::Open(arguments) }: Arguments) -> anyhow
     let catalog = client.with_stale_reads(true).get_catalog()?;
     if !arguments.arrivals.is_empty() {
         let waybills = client.get_stocktake()?.content.waybills;
+        let mut answers = Some(&arguments.answers);
         for waybill in select_waybills(&waybills, &arguments.arrivals, &catalog)? {
-            confirm_waybill(&client, waybill, &arguments)?;
+            confirm_waybill(&client, waybill, &arguments.timeout, &mut answers)?;
         }
     }
     let reply = client.get_stocktake()?;
@@ -74,9 +76,10 @@ pub fn run(Arguments { command: Command::Open(arguments) }: Arguments) -> anyhow
         return print_json(&reply);
     }
     let sheet = reply.content;
+    let rows = list_sheet_rows(&sheet, client.get_session()?.depot, &catalog);
     match &arguments.output {
-        Some(path) => write_sheet(&sheet, File::create_new(path).with_context(describe_output)?, true),
-        None => write_sheet(&sheet, io::stdout(), false),
+        Some(path) => write_sheet(&rows, File::create_new(path).with_context(describe_output)?, true),
+        None => write_sheet(&rows, io::stdout(), false),
     }
     .context("cannot write the sheet")?;
     if !sheet.waybills.is_empty() {
@@ -123,7 +126,13 @@ fn describe_waybills(waybills: &[WaybillView], catalog: &Catalog) -> String {
     waybills.iter().map(describe_waybill).collect()
 }
 
-fn confirm_waybill(client: &Client, waybill: &WaybillView, arguments: &OpenArguments) -> anyhow::Result<()> {
+/// Takes `answers` if the node asks about this waybill. They say nothing about a later one.
+fn confirm_waybill(
+    client: &Client,
+    waybill: &WaybillView,
+    timeout: &TimeoutArguments,
+    answers: &mut Option<&AnswerArguments>,
+) -> anyhow::Result<()> {
     let lines = waybill.lines.iter().filter(|line| line.remaining_quantity > 0).map(|line| LineRequest {
         item: line.item.clone(),
         quantity: line.remaining_quantity.into(),
@@ -138,9 +147,15 @@ fn confirm_waybill(client: &Client, waybill: &WaybillView, arguments: &OpenArgum
     let name = format!("waybill {}/{}", waybill.sender, waybill.waybill);
     let id = client.create_id(&hex::encode(rand::random::<[u8; 8]>()))?;
     client.record_generated_id(&id)?;
-    let reply = answer_questions(&mut arguments.answers.create_body(&request)?, |body| {
-        client.commit_entry(&id, body, arguments.timeout.compute_deadline())
-    })?;
+    let mut body = serde_json::from_value(json!(request))?;
+    let reply = match client.commit_entry(&id, &body, timeout.compute_deadline()) {
+        Err(ClientError::Question(_)) => {
+            body = answers.take().map_or(Ok(body), |answers| answers.create_body(&request))?;
+            answer_questions(&mut body, |body| client.commit_entry(&id, body, timeout.compute_deadline()))
+                .with_context(|| format!("{name} is not confirmed; omit the --confirm of any waybill that is"))?
+        }
+        reply => reply,
+    };
     let reply = reply.with_context(|| format!("the confirmation of {name} did not commit"))?;
     ensure!(reply.status == EntryStatus::Committed, "the confirmation of {name}, entry {id:?}, has not committed");
     ensure!(
@@ -152,12 +167,24 @@ fn confirm_waybill(client: &Client, waybill: &WaybillView, arguments: &OpenArgum
     Ok(())
 }
 
-fn write_sheet(sheet: &Stocktake, output: impl Write, has_byte_order_mark: bool) -> io::Result<()> {
-    let rows = Vec::from_iter(sheet.rows.iter().map(|row| {
+/// Returns one row for each count. A lot has one, even if its parcels have several expiry dates.
+fn list_sheet_rows(sheet: &Stocktake, depot: NodeIndex, catalog: &Catalog) -> Vec<Value> {
+    let depot_name = catalog.get_depot_name(depot);
+    let mut rows = Vec::from_iter(&sheet.rows);
+    rows.chunk_by_mut(|left, right| left.item == right.item).for_each(|rows| rows.sort_by_key(|row| &row.lot));
+    let create_row = |parcels: &[&StocktakeRow]| {
+        let row = parcels[0];
+        let item = catalog.find_item(&row.item).and_then(|index| catalog.get_item(index));
         json!({
-            "kind": EntryKind::Count, "item": row.item, "lot": row.lot, "expires_on": row.expires_on,
-            "after_sequence": sheet.after_sequence, "date": sheet.date, "unit": row.unit,
+            "kind": EntryKind::Count, "item": protect_code(&row.item),
+            "lot": row.lot.as_ref().map(|lot| protect_code(lot.as_str())),
+            "expires_on": row.expires_on.filter(|_| parcels.len() == 1), "after_sequence": sheet.after_sequence,
+            "date": sheet.date, "unit": item.map_or(&*row.unit, Item::get_display_unit), "depot": protect_code(&depot_name),
         })
-    }));
-    SpreadsheetWriter::new(output, COLUMNS, has_byte_order_mark)?.write_rows(&rows)
+    };
+    rows.chunk_by(|left, right| (&left.item, &left.lot) == (&right.item, &right.lot)).map(create_row).collect()
+}
+
+fn write_sheet(rows: &[Value], output: impl Write, has_byte_order_mark: bool) -> io::Result<()> {
+    SpreadsheetWriter::new(output, COLUMNS, has_byte_order_mark)?.write_rows(rows)
 }

@@ -159,7 +159,7 @@ fn a_recount_applies_once_and_an_equal_count_of_another_month_applies_again() {
         cluster.write_file(file_name, content);
         expect_success(cluster.run_command_line(
             0,
-            &format!("import {file_name} --source-by name --has-unbooked-documents false --counted-at end"),
+            &format!("import {file_name} --source-by name --has-unbooked-documents false --counted-at end --is-newer-count true"),
         ));
         cluster.get_stock(0, 0, "diesel", 0)
     };

@@ -46,7 +46,7 @@ impl Deployment {
             run(&format!("keygen --output {stem}"));
         }
         run(&format!(
-            "genesis create --catalog catalog.toml --register {file_name} --officers officer.pub --threshold 1 \
+            "genesis create --catalog catalog.toml --register {file_name} --ignore-other-columns --officers officer.pub --threshold 1 \
              --start-date {start_date} --output . --depots 0/node.pub 1/node.pub 2/node.pub 3/node.pub"
         ));
         let medium_address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();

@@ -407,3 +407,31 @@ fn a_return_of_a_counted_load_is_asked_about_before_the_first_row_is_booked() {
         assert_eq!(cluster.get_stock(depot, depot, "diesel", 0), stock);
     }
 }
+
+#[test]
+fn a_register_proposes_only_its_changes_and_has_one_row_for_each_household() {
+    let cluster = TestCluster::start(4);
+    let import_register = |name: &str, rows: &str| {
+        cluster.write_file("register.csv", &format!("household,size\n{rows}"));
+        cluster.run_command_line(0, &format!("import register.csv --proposal {name}.json"))
+    };
+    expect_success(import_register("first", "1,4\n2,3\n3,5\n"));
+    cluster.authorize_proposal("first");
+    expect_success(cluster.run_command_line(0, "submit replace_card --household 1 --new-card 11"));
+    expect_failure(import_register("twice", "11,6\n1,4\n"), "are of one household");
+    expect_success(import_register("update", "11,4\n2,30\n3,5\n"));
+    let file: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(cluster.get_path("update.json")).unwrap()).unwrap();
+    let households = file["proposals"][0]["operation"]["register_households"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(households.iter().map(|it| &it["size"])), [30]);
+}
+
+#[test]
+fn a_file_that_is_too_long_for_one_prediction_books_nothing_before_its_question() {
+    let cluster = TestCluster::start(4);
+    let rows =
+        String::from_iter((0..=slotledger_http_api::MAX_SERIES_LENGTH).map(|id| format!("{id},receive,diesel,1\n")));
+    cluster.write_file("long.csv", &format!("id,kind,item,quantity\n{rows}"));
+    expect_failure(cluster.run_command_line(0, "import long.csv"), "--rejected-rows submit");
+    assert_eq!(cluster.get_stock(0, 0, "diesel", 0), 20_000);
+}

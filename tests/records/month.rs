@@ -158,7 +158,10 @@ fn hand_out_on_paper(valley: &mut Deployment) {
     });
     let titles = "Tally sheet: Mill Road\nDate,4 March 2099\nCard number,rice (kg),Vegetable oil (l),Signature";
     let tally = create_workbook(&format!("{titles}\n{}", rows.concat()));
-    expect_failure(valley.import_file(1, CLERK, "tally.xlsx", &tally), "requires a supervisor token");
+    // The node remembers the one answer for this layout.
+    valley.write_file("tally.xlsx", &tally);
+    let answered_import = valley.run_command(1, CLERK, "import tally.xlsx --ignore-other-columns --source-by name");
+    expect_failure(answered_import, "requires a supervisor token");
     expect_failure(valley.import_file(0, SUPERVISOR, "tally.xlsx", &tally), "depot is Mill Road");
     let mistyped_tally = format!("{titles}\n{}SV-0400-99999,12,,\n", rows.concat());
     expect_failure(
@@ -179,7 +182,7 @@ fn count_on_a_sheet(valley: &Deployment) {
     let sheet = expect_success(valley.run_command(3, SUPERVISOR, "stocktake open"));
     let mut rows = Vec::from_iter(sheet.lines().map(|line| Vec::from_iter(line.split(',').map(str::to_owned))));
     let quantity_index = rows[0].iter().position(|name| name == "quantity").unwrap();
-    rows.iter_mut().find(|row| row[1] == "rice").unwrap()[quantity_index] = (COUNTED_RICE_KG * 1000.0).to_string();
+    rows.iter_mut().find(|row| row[1] == "rice").unwrap()[quantity_index] = COUNTED_RICE_KG.to_string();
     let ration = get_size(STOCKTAKE_HOUSEHOLD) * RICE_KG_PER_PERSON;
     valley.submit_entry(3, CLERK, &format!("issue rice {ration} kg --household {}", get_card(STOCKTAKE_HOUSEHOLD)));
     let sheet = Vec::from_iter(rows.iter().map(|row| row.join(","))).join("\n");

@@ -142,6 +142,11 @@ impl EncodedEntry {
         Facts::split_first(Submitter::split_first(bytes).ok()?.1).ok()?.0.occurred_on?.to_date()
     }
 
+    /// Returns whether this count states that every document of its time was booked.
+    pub fn denies_unbooked_documents(&self) -> bool {
+        self.get_facts().count.is_some_and(|count| !count.has_unbooked_documents)
+    }
+
     /// Returns whether this count includes the earlier client entry `sequence` of its depot. `count_generated` returns
     /// the number of entries in a range of sequence numbers that the depot's node generated.
     pub fn includes_entry(&self, sequence: u64, count_generated: impl Fn(std::ops::Range<u64>) -> u64) -> bool {

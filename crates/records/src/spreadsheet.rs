@@ -6,6 +6,7 @@ use std::{
     io::{self, Write},
 };
 
+use chrono::Month;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserializer, Serialize, de};
@@ -78,6 +79,15 @@ impl<'de> de::Visitor<'de> for CellVisitor<'_> {
         }
         Ok(cells)
     }
+}
+
+/// Puts an apostrophe before a code that a spreadsheet would save as a number, a date or a truth value. An import removes it.
+pub fn protect_code(code: &str) -> String {
+    let first_word = code.split(|character: char| !character.is_alphabetic()).next().unwrap_or_default();
+    let is_value = first_word.is_empty()
+        || first_word.parse::<Month>().is_ok()
+        || ["sept", "true", "false"].iter().any(|word| word.eq_ignore_ascii_case(first_word));
+    format!("{}{code}", if is_value { "'" } else { "" })
 }
 
 /// Puts an apostrophe before text that a spreadsheet would evaluate. A spreadsheet in another locale splits cells at

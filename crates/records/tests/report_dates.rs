@@ -295,3 +295,47 @@ fn undated_entry_precedes_the_backdated_count_that_includes_it() {
         assert_eq!(actual, expected, "is_counted {is_counted}, is_reversed {is_reversed}");
     }
 }
+
+#[test]
+fn reversal_of_an_undated_entry_corrects_the_month_of_that_entry() {
+    // With a count before it, the receipt is reclassified and has that count's date.
+    for has_count in [false, true] {
+        let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+        if has_count {
+            chain.apply_request(0, "Bao", create_count(OPENING_DIESEL));
+        }
+        chain.append_date("2025-02-28".parse().unwrap());
+        let receipt = json!({"kind": "receive", "item": "diesel", "quantity": 5000, "is_counted": has_count});
+        let sequence = chain.apply_request(0, "Bao", receipt);
+        chain.append_date("2025-03-01".parse().unwrap());
+        chain.apply_request(0, "Bao", json!({"kind": "reverse", "target_sequence": sequence, "is_counted": has_count}));
+        assert_eq!(list_monthly_figures(chain, "received,count_adjustment,closing"), ["0,0,20000"; 3], "{has_count}");
+    }
+}
+
+/// Returns the figures after a count on 31 January, and a delivery later on that day that is booked after the next count.
+fn list_figures_after_late_delivery(has_unbooked_documents: bool) -> [String; 3] {
+    let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+    chain.append_date("2025-01-31".parse().unwrap());
+    let mut count = create_count(OPENING_DIESEL);
+    count["has_unbooked_documents"] = has_unbooked_documents.into();
+    chain.apply_request(0, "Bao", count);
+    chain.append_date("2025-02-07".parse().unwrap());
+    chain.apply_request(0, "Bao", create_count(OPENING_DIESEL + 400));
+    let receipt = json!({"kind": "receive", "item": "diesel", "quantity": 400, "occurred_on": "2025-01-31"});
+    chain.apply_request(0, "Bao", receipt);
+    chain.append_date("2025-03-01".parse().unwrap());
+    list_monthly_figures(chain, "count_adjustment,closing")
+}
+
+#[test]
+fn late_document_follows_a_count_of_its_day_that_found_all_documents_booked() {
+    assert_eq!(list_figures_after_late_delivery(false), ["0,20400"; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a late document is taken to precede an earlier count of its day")]
+fn late_document_follows_a_count_of_its_day_that_had_other_unbooked_documents() {
+    let message = "known bug: a late document is taken to precede an earlier count of its day";
+    assert_eq!(list_figures_after_late_delivery(true), ["0,20400"; 3], "{message}");
+}

@@ -427,13 +427,16 @@ impl Model {
                 let key = (depot, row.target_sequence.unwrap());
                 assert!(self.reversed_keys.insert(key));
                 let changes = self.changes.iter().filter(|change| (change.row.depot, change.row.sequence) == key);
-                // The goods of a late issue went back on its date, or after the last count that saw them gone.
-                let find_return_date =
-                    |target: &Row| self.list_count_dates(target).into_iter().chain([target.issued_on.clone()?]).max();
+                // The goods went back on the entry's date, or after the last count that saw its effect.
+                let find_return_date = |Change { row: target, item, lot, .. }: &Change| {
+                    let goods = Row { item: item.clone(), lot: lot.clone(), ..target.clone() };
+                    let date = target.issued_on.as_ref().unwrap_or(&target.booking_date).min(&target.booking_date);
+                    self.list_count_dates(&goods).into_iter().chain([date.clone()]).max()
+                };
                 let undo = |it: &Change| Change {
                     row: row.clone(),
                     month: month.to_owned(),
-                    true_month: compute_true_month(find_return_date(&it.row).as_deref(), row),
+                    true_month: compute_true_month(find_return_date(it).as_deref(), row),
                     quantity: -it.quantity,
                     ..it.clone()
                 };
@@ -494,7 +497,7 @@ fn check_monthly_report(archive: &TestArchive, model: &Model, month: &str) {
             "received transfer_in transfer_out issued issued_late written_off count_adjustment transit_loss in_transit";
         for column in columns.split(' ') {
             let is_in_month =
-                |change: &Change| change.true_month == month || column == "in_transit" && *change.month < *month;
+                |change: &Change| change.true_month == month || column == "in_transit" && *change.true_month < *month;
             let changes =
                 model.changes.iter().filter(|it| it.column == column && it.item == *item && depots.contains(&it.depot));
             assert_eq!(

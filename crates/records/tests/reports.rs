@@ -360,6 +360,6 @@ fn an_exception_names_its_reversal_of_a_later_month_or_by_officers() {
         format_rows("exception,row_count", &sum_exceptions(&rows, archive.get_catalog())),
         ["card_replacement,1"]
     );
-    let card = build_stock_card(&archive, Some(parse_month("2025-02")), 0, "beans").unwrap();
-    assert_eq!(format_rows("household,change", &card.rows), ["A-1,1500"]);
+    let card = build_stock_card(&archive, Some(parse_month("2025-01")), 0, "beans").unwrap();
+    assert_eq!(format_rows("household,change", &card.rows), ["A-1,-1500", "A-1,1500"]);
 }

@@ -23,16 +23,16 @@ pub struct FormatArguments {
     /// Read the column NAME as FIELD, as in --column "Charge=lot"
     #[arg(long = "column", value_name = "NAME=FIELD", value_parser = parse_column)]
     columns: Vec<(String, Column)>,
-    /// Do not read this column
+    /// Do not read this column, whatever it holds; a node remembers that for files with these columns
     #[arg(long = "ignore-column", value_name = "NAME")]
     ignored_columns: Vec<String>,
-    /// No column that is not read changes or cancels a row; a node remembers that for files with these columns
+    /// No column that is not read changes or cancels a row; a node remembers that for these columns and values
     #[arg(long)]
     ignore_other_columns: bool,
-    /// No text outside the table gives the rows a date, a unit, a lot or a depot; a node remembers that for this text
+    /// No title, footer or total changes or cancels a row, or is an entry; a node remembers that for this text
     #[arg(long)]
     ignore_text: bool,
-    /// The rows under a totals row are entries, and no totals by item or by supplier
+    /// Each row without the label of a total is an entry, even if it follows a total or equals a sum
     #[arg(long = "sections")]
     has_sections: bool,
     /// How to read a number such as 1,250
@@ -121,7 +121,7 @@ impl Spreadsheet<'_> {
 }
 
 /// Prints `messages`, and fails if one is an error.
-pub(super) fn check_messages(path: &Path, Messages { errors, notices }: &Messages) -> anyhow::Result<()> {
+pub(super) fn check_messages(path: &Path, Messages { errors, notices, .. }: &Messages) -> anyhow::Result<()> {
     notices.iter().chain(errors).for_each(|message| print_diagnostic(message.to_string()));
     ensure!(errors.is_empty(), "{} has invalid rows ({}); nothing was imported", path.display(), errors.len());
     Ok(())

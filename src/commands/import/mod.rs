@@ -25,7 +25,7 @@ use self::{
     node_state::NodeReader,
     notes::{read_node_notes, write_node_notes},
     report::{print_plan, print_results},
-    submitter::{OutdatedPlan, Submitter, count_predictable_steps},
+    submitter::{OutdatedPlan, Submitter, ask_about_unchecked_rows, count_predictable_steps},
 };
 use super::admin::write_proposals;
 use crate::bulk_submission::TimeoutArguments;
@@ -224,7 +224,8 @@ impl Importer<'_> {
             let series =
                 prepare_series(input, &plan, |requests| self.submitter.predict_series(requests, current_date))?;
             self.report_messages(series.messages)?;
-            (question, requests) = (series.question, series.requests);
+            let unchecked_step = later_steps.first().filter(|_| answers.rejected_rows.is_none());
+            (question, requests) = (series.question.or(unchecked_step.map(ask_about_unchecked_rows)), series.requests);
         }
         if arguments.is_plan {
             plan.steps.extend(later_steps);
@@ -241,7 +242,7 @@ impl Importer<'_> {
         if !later_steps.is_empty() {
             bail!(OutdatedPlan("the node cannot predict so many rows at once, so they are booked in parts"));
         }
-        print_results(results, arguments.json).map(|()| None)
+        print_results(results, &catalog, arguments.json).map(|()| None)
     }
 
     /// Prints the new ones of `messages`, and fails if one is an error.
@@ -257,7 +258,9 @@ impl Importer<'_> {
     fn describe_progress(&self) -> String {
         match self.submitter.count_submitted_rows() {
             0 => "nothing was imported".to_owned(),
-            count => format!("stopped after {count} entries, because the node's entries changed during the import"),
+            count => {
+                format!("stopped after {count} entries, which stay booked; repeating the command applies nothing twice")
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use anyhow::bail;
 use serde::Deserialize;
 use slotledger_client::{Client, ClientError};
 use slotledger_http_api::{AtHeight, Entries, EntryReply, EntryStatus, Lots, Waybills};
@@ -9,6 +10,7 @@ use slotledger_ledger::{Card, CardStatus, Catalog, Date, FACTS_RULE_VERSION, Reg
 use slotledger_records::import::{DepotState, ImportedEntry, RowSource, Submission, SubmissionState};
 
 use crate::bulk_submission::TimeoutArguments;
+use crate::output::print_diagnostic;
 use crate::progress::create_progress_bar;
 
 /// A line of a register that changes nothing, with the reason.
@@ -57,13 +59,14 @@ impl NodeReader<'_> {
         Ok(DepotState { index, date, ration_periods, lots, waybills, ..DepotState::default() })
     }
 
-    /// Splits `households` into those that a register must leave as they are and the others. A
-    /// replaced card stands for its household.
+    /// Splits `households` into those that a register must leave as they are and those that it adds or changes.
+    /// Omits the unchanged ones. A replaced card stands for its household.
     pub fn partition_register(
         &self,
         households: &[Registration],
     ) -> anyhow::Result<(Vec<IgnoredHousehold>, Vec<Registration>)> {
         let (mut ignored_households, mut other_households) = (Vec::new(), Vec::new());
+        let (mut row_cards, mut new_count, mut unchanged_count) = (HashMap::new(), 0, 0);
         let changed_cards = self.list_provisional_cards()?;
         for &registration in create_progress_bar("checking cards", households.len() as u64).wrap_iter(households.iter())
         {
@@ -71,6 +74,22 @@ impl NodeReader<'_> {
             while let Some(card) = household.replaced_by {
                 household = self.retry(|client| client.get_household(card))?;
             }
+            if let Some(other_card) = row_cards.insert(household.card, registration.card) {
+                bail!(
+                    "the cards {other_card} and {} are of one household, whose card is now {}; keep one of their rows",
+                    registration.card,
+                    household.card
+                );
+            }
+            if household.card != registration.card {
+                print_diagnostic(format!(
+                    "note: card {} was replaced, so its row applies to card {}",
+                    registration.card, household.card
+                ));
+            }
+            let is_registered = household.status == CardStatus::Registered;
+            let is_equal = registration.size == household.size
+                && registration.home_depot.is_none_or(|depot| household.home_depot == Some(depot));
             match household.status {
                 CardStatus::Suspended => ignored_households.push((registration, "stays suspended")),
                 CardStatus::Merged => ignored_households.push((registration, "stays merged into another")),
@@ -84,9 +103,15 @@ impl NodeReader<'_> {
                 _ if household.has_moved_members && ![0, household.size].contains(&registration.size) => {
                     ignored_households.push((registration, "keeps its size, since persons have left or joined it"));
                 }
-                _ => other_households.push(registration),
+                _ if is_registered && is_equal => unchanged_count += 1,
+                _ => {
+                    new_count += usize::from(!is_registered);
+                    other_households.push(registration);
+                }
             }
         }
+        let changed_count = other_households.len() - new_count;
+        print_diagnostic(format!("households: {new_count} new, {changed_count} changed, {unchanged_count} unchanged"));
         Ok((ignored_households, other_households))
     }
 

@@ -2,12 +2,12 @@
 
 use anyhow::ensure;
 use serde_json::json;
-use slotledger_http_api::EntryStatus;
-use slotledger_ledger::Question;
+use slotledger_http_api::{EntryReply, EntryStatus};
+use slotledger_ledger::{Catalog, EntryKind, MovementKind, Quantity, Question};
 use slotledger_records::import::{Differences, Plan, PlanInput};
 
 use super::submitter::RowResult;
-use crate::output::{print_diagnostic, print_json, print_line};
+use crate::output::{format_quantity, print_diagnostic, print_json, print_line};
 
 /// Lists the rows of `plan` by their relation to the ledger, followed by the first `question` that an import would ask.
 pub(super) fn print_plan(
@@ -45,7 +45,7 @@ pub(super) fn print_plan(
 }
 
 /// Prints `results` in line order, and fails unless all are applied.
-pub(super) fn print_results(mut results: Vec<RowResult>, is_json: bool) -> anyhow::Result<()> {
+pub(super) fn print_results(mut results: Vec<RowResult>, catalog: &Catalog, is_json: bool) -> anyhow::Result<()> {
     results.sort_by_key(|result| result.line);
     let (mut applied_count, mut repeat_count, mut failure_count, mut reversal_count) = (0, 0, 0, 0);
     for RowResult { line, name, reply, is_repeat } in &results {
@@ -80,7 +80,27 @@ pub(super) fn print_results(mut results: Vec<RowResult>, is_json: bool) -> anyho
         print_line(format!(
             "{applied_count} applied, {repeat_count} imported earlier, {failure_count} rejected or unknown{reversals}"
         ))?;
+        for result in results.iter().filter(|result| !result.is_repeat) {
+            if let Some(text) = result.reply.as_ref().and_then(|reply| describe_difference(reply, catalog)) {
+                print_line(format!("{}: {text}", result.name))?;
+            }
+        }
     }
     ensure!(failure_count == 0, "{failure_count} of {} entries are not confirmed as applied", results.len());
     Ok(())
+}
+
+/// Returns text such as `counted 930 kg of rice, a difference of -2 kg`, if `reply` is of a count that found one.
+fn describe_difference(reply: &EntryReply, catalog: &Catalog) -> Option<String> {
+    let entry = Some(&reply.entry).filter(|entry| entry.kind == EntryKind::Count)?;
+    let (Some(item), &Some(Quantity::BaseUnits(quantity))) = (&entry.item, &entry.quantity) else { return None };
+    let adjustments = reply.movements.iter().flatten().filter(|it| it.kind == MovementKind::CountAdjustment);
+    let difference = Some(adjustments.map(|movement| movement.quantity).sum::<i64>()).filter(|&sum| sum != 0)?;
+    Some(format!(
+        "counted {} of {item}{}, a difference of {}{}",
+        format_quantity(catalog, item, quantity),
+        entry.lot.as_ref().map(|lot| format!(" in lot {lot}")).unwrap_or_default(),
+        if difference > 0 { "+" } else { "" },
+        format_quantity(catalog, item, difference),
+    ))
 }

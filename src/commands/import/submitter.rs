@@ -217,6 +217,20 @@ pub(super) fn count_predictable_steps(steps: &[Step]) -> usize {
     steps.iter().take(MAX_SERIES_LENGTH).take_while(has_room).count()
 }
 
+/// Returns the question whether to book the steps before `first_step`, which is the first that the node has not predicted.
+pub(super) fn ask_about_unchecked_rows(first_step: &Step) -> Question {
+    let text = format!(
+        "The file is too long to be checked at once. From {} on, its rows can be checked only after the earlier ones are \
+         booked, and the ledger may then reject some. Should it be booked in parts?",
+        first_step.describe()
+    );
+    let answers = [
+        Answer::new("Yes, and record any such row as rejected", json!({"rejected_rows": "submit"})),
+        Answer::new("No, import nothing, so that I can split the file", json!({})),
+    ];
+    Question::new("rejected_rows", text, answers)
+}
+
 fn describe_failure(name: &str) -> String {
     format!("stopped at {name}; repeating the command applies nothing twice")
 }

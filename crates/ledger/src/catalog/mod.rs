@@ -299,14 +299,18 @@ impl Catalog {
             return name.clone();
         }
         let default_names = [format!("depot {depot}"), format!("unnamed depot {depot}")];
-        default_names.into_iter().find(|name| self.find_named_depot(name).is_none()).unwrap_or(depot.to_string())
+        default_names.into_iter().find(|name| self.find_depot(name) == Some(depot)).unwrap_or(depot.to_string())
     }
 
     /// Returns the depot that `text` names: by name, or by index as in "17" or "depot 17". An index may not exist.
+    /// "depot 17" names none if another depot has that number in its name, as "Depot No. 17" has.
     pub fn find_depot(&self, text: &str) -> Option<NodeIndex> {
         let parse_default_name = || {
             let text = text.trim().to_lowercase();
-            text.trim_start_matches("unnamed ").trim_start_matches("depot").trim_start().parse().ok()
+            let index = text.trim_start_matches("unnamed ").trim_start_matches("depot").trim_start().parse().ok()?;
+            let has_number = |name: &str| name.split(|it: char| !it.is_ascii_digit()).any(|it| it.parse() == Ok(index));
+            let is_taken = (0..).zip(&self.depots).any(|(other, depot)| other != index && has_number(&depot.name));
+            (text.starts_with("unnamed ") || !is_taken).then_some(index)
         };
         // Names are compared without their spaces, so "12" would otherwise select the depot named "1 2".
         let index = text.trim().parse().ok().filter(|_| text.trim().bytes().all(|byte| byte.is_ascii_digit()));

@@ -43,6 +43,16 @@ pub enum QuantityError {
         /// The item's base unit.
         base_unit: String,
     },
+    /// A pack has the name of a metric unit of another size.
+    #[error(
+        "unit {unit:?} is both a metric unit and a pack of {item}; use another unit, and have officers rename the pack"
+    )]
+    AmbiguousUnit {
+        /// The unit in the request.
+        unit: String,
+        /// The item's code.
+        item: String,
+    },
     /// The quantity is not a whole number of base units.
     #[error("quantity {text:?} has excess precision: it is not a whole number of {base_unit}")]
     ExcessPrecision {
@@ -118,6 +128,11 @@ fn parse_quantity(text: &str, item: &Item) -> Result<u64, QuantityError> {
         item: item.code.clone(),
         base_unit: item.unit.clone(),
     })?;
+    if get_metric_ratio(unit, item)
+        .is_some_and(|(size, base_size)| size * unit_denominator != unit_numerator * base_size)
+    {
+        return Err(QuantityError::AmbiguousUnit { unit: unit.to_owned(), item: item.code.clone() });
+    }
     let numerator = digits.parse::<u128>().expect("digits holds 1 to MAX_DIGIT_COUNT ASCII digits") * unit_numerator;
     let denominator = 10_u128.pow(fraction_part.len() as u32) * unit_denominator;
     if numerator % denominator != 0 {
@@ -139,11 +154,15 @@ pub(super) fn get_unit_ratio(unit: &str, item: &Item) -> Option<(u128, u128)> {
     if unit.is_empty() || matches_name(&item.unit) {
         return Some((1, 1));
     }
-    if let Some((_, &size)) = item.packs.iter().find(|(name, _)| matches_name(name)) {
-        return Some((size.into(), 1));
-    }
+    // Of the packs `bag` and `bags`, the longer name is the closer match.
+    let pack = item.packs.iter().filter(|(name, _)| matches_name(name)).max_by_key(|(name, _)| name.len());
+    pack.map(|(_, &size)| (size.into(), 1)).or_else(|| get_metric_ratio(unit, item))
+}
+
+/// As [`get_unit_ratio`], without the item's packs.
+fn get_metric_ratio(unit: &str, item: &Item) -> Option<(u128, u128)> {
     METRIC_UNITS.iter().find_map(|units| {
-        let (_, size) = units.iter().find(|(name, _)| matches_name(name))?;
+        let (_, size) = units.iter().find(|(name, _)| matches_unit(unit, name))?;
         let (_, base_size) = units.iter().find(|(name, _)| name.eq_ignore_ascii_case(&item.unit))?;
         Some((*size, *base_size))
     })

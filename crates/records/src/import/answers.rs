@@ -61,6 +61,9 @@ pub struct Answers {
     /// The goods on these lines moved before the last count, whatever --is-counted says
     #[arg(long, value_name = "LINE,...", value_delimiter = ',')]
     pub counted_lines: Vec<u64>,
+    /// The count with this number included its goods of the entry on LINE, whatever --is-counted says
+    #[arg(long, value_name = "LINE=NUMBER,...", value_delimiter = ',', value_parser = parse_pair)]
+    pub counted_by: Vec<(u64, u64)>,
     /// Whether the receiver's count included a load that is returned or reversed
     #[arg(long, value_name = "true|false")]
     pub is_counted_by_receiver: Option<bool>,

@@ -1,6 +1,6 @@
 //! What an import reports about a file and its rows.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 /// The largest file, and the largest uncompressed content of an .xlsx file.
 pub const MAX_FILE_BYTES: usize = 256 << 20;
@@ -26,6 +26,8 @@ pub struct Messages {
     pub errors: Vec<LineMessage>,
     /// One for each column, row or cell that was ignored.
     pub notices: Vec<LineMessage>,
+    /// The line and the index of each cell that is not read although its column is.
+    pub(crate) unread_cells: BTreeSet<(u64, usize)>,
 }
 
 /// A file cannot be read as a table.

@@ -111,7 +111,7 @@ fn a_count_whose_date_is_only_in_a_footer_or_beside_another_is_booked_on_its_tru
     for date in ["20270206", "6th of February", "06Feb2027"] {
         let file = format!("item,counted\ndiesel,19900\nCounted on {date},\n");
         node.assert_asked(&file, BOOKED, "unread_parts", date);
-        assert_eq!(get_change_after(&node, &file, &format!("{BOOKED} --date 2027-02-06")), -800);
+        assert_eq!(get_change_after(&node, &file, &format!("{BOOKED} --date 2027-02-06 --ignore-text")), -800);
     }
     let file = "item,counted\ndiesel,19200\nSigned: A. Okello of Store 2. Form revised 2027-02-06,\n";
     assert_eq!(get_change_after(&node, file, &format!("{BOOKED} --ignore-text --counted-at end")), -800);
@@ -154,7 +154,9 @@ fn the_sheet_of_a_stocktake_is_imported_with_one_question() {
         get_change_after(&node, &sheet.replace("19990", "19980"), &format!("{BOOKED} --changed-rows reverse")),
         -60
     );
-    assert_eq!(get_change_after(&node, &sheet.replace(",0,", ",2,"), BOOKED), -10);
+    let second_sheet = sheet.replace(",0,", ",2,");
+    node.assert_asked(&second_sheet, BOOKED, "newer_count", "another count of the same date");
+    assert_eq!(get_change_after(&node, &second_sheet, &format!("{BOOKED} --is-newer-count true")), -10);
 }
 
 #[test]
@@ -269,7 +271,8 @@ fn a_date_of_arrival_does_not_date_a_count() {
     let mut node = Node::new();
     scan_diesel(&mut node, 5, 600);
     let file = "Date received,kind,item,qty\n2027-02-04,count,diesel,19990\n";
-    node.assert_asked(file, BOOKED, "counted_at", "line 2 (diesel)");
+    node.assert_asked(file, BOOKED, "unread_parts", "Date received");
+    node.assert_asked(file, &format!("{BOOKED} --ignore-other-columns"), "counted_at", "line 2 (diesel)");
     assert_eq!(get_change_after(&node, file, &format!("{BOOKED} --counted-at end")), -10);
 }
 

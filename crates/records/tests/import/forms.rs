@@ -131,7 +131,12 @@ fn rows_with_one_id_form_a_basket() {
     let expected = json!([{"id": "b1", "kind": "basket", "household": 17, "lines": lines}]);
     assert_eq!(parse_valid(file, &create_catalog_options()), expected);
     let errors = list_errors(format!("{file}b1,basket,beans,5,18\n"), &create_catalog_options());
-    assert_eq!(errors, ["line 4: id \"b1\" is already used on line 2"]);
+    assert_eq!(
+        errors,
+        [
+            "line 4: id \"b1\" is already used on line 2, with another date, kind or party; give the row an id of its own"
+        ]
+    );
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Importing spreadsheets.
 
+mod accounting;
 mod counts;
 mod forms;
 mod meaning;

@@ -43,7 +43,7 @@ fn totals_are_not_booked() {
 fn a_supplier_or_a_person_named_like_a_total_is_kept() {
     assert_entries(
         "id,kind,item,qty,supplier\nTotal-1,receive,diesel,400,Total\nG-2,receive,diesel,200,Total\n",
-        &TWO_RECEIPTS,
+        &["receive diesel 400 supplier=Total", "receive diesel 200 supplier=Total"],
     );
     assert_refused(
         "supplier,kind,item,qty\nShell,receive,diesel,400\nTotal,receive,diesel,400\n",
@@ -126,8 +126,14 @@ fn a_ratio_is_not_the_column_after_its_slash() {
 
 #[test]
 fn only_rows_with_a_completed_status_are_booked() {
-    let file = "kind,item,qty,Status\nreceive,diesel,400,Received\nreceive,diesel,9,Cancelled\nreceive,diesel,200,\n";
+    let file = "kind,item,qty,Status\nreceive,diesel,400,Received\nreceive,diesel,9,Cancelled\nreceive,diesel,200,OK\n";
     assert_entries(file, &TWO_RECEIPTS);
+    assert_entries(file.replace("Received", "").replace("OK", ""), &TWO_RECEIPTS);
+    assert_refused(file.replace("OK", ""), 4, "status is blank");
+    for status in ["✗", "❌", "-", "✓", "✗ done", "done?"] {
+        assert_refused(file.replace("OK", status), 4, "does not show that the row is valid");
+        assert_refused(format!("card,size,status\n1,4,{status}\n"), 2, "does not show that the row is valid");
+    }
     assert_refused(file.replace("Cancelled", "Ordered"), 3, "status \"Ordered\"");
     assert_refused("card,size,status\n1,4,cancelled\n", 2, "status \"cancelled\"");
 }
@@ -146,9 +152,8 @@ fn every_ignored_column_and_row_is_listed() {
     let file = "Receipts\nkind,item,qty,Driver,Unit price,Lot\n# checked\nreceive,rice,5,Bao,2,R1\nkind,item,qty,Driver,Unit price,Lot\n";
     let expected = [
         "line 1: ignored: the title \"Receipts\"",
-        "line 2: ignored columns: \"Driver\", \"Unit price\"",
+        "line 2: ignored columns: \"Driver\", \"Unit price\", \"Lot\" in 1 rows",
         "line 3: ignored: a comment",
-        "line 4: ignored lot: rice is not tracked by lot",
         "line 5: ignored: a repeated header",
     ];
     assert_eq!(list_notices(file), expected);
@@ -185,9 +190,10 @@ fn an_issue_never_spends_the_ration_of_another_period() {
         format!("id,kind,item,Quantity (kg),Card number,{name}\nS2-1,issue,rice,12,04001,{date}\n")
     };
     assert_entries(create_file("Date", "2027-02-01"), &["issue rice 12 household=4001"]);
-    for name in ["Date", "Distribution date", "_submission_time"] {
+    for name in ["Date", "Distribution date"] {
         assert_entries(create_file(name, "2027-01-31"), &["late_issue rice 12 household=4001 issued_on=2027-01-31"]);
     }
+    assert_refused(create_file("_submission_time", "2027-02-01"), 2, "is the time of the upload");
     let options = ImportOptions { is_late: true, ..create_catalog_options() };
     assert_eq!(
         format_entries(create_file("Date", "2027-02-01"), &options),

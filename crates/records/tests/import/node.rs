@@ -99,6 +99,8 @@ struct Arguments {
     date: Option<Date>,
     #[arg(long)]
     late: bool,
+    #[arg(long)]
+    sections: bool,
 }
 
 #[derive(Clone)]
@@ -245,6 +247,7 @@ impl Node {
             waybills: ledger.iter_waybills(Some(0)).filter(|_| self.lists_waybills).collect(),
             settlement_dates: settlements.collect(),
             gap_end_date: self.gap_end_date,
+            lots: ledger.get_lots(Some(0)).into_iter().map(|view| (view.item, view.lot)).collect(),
             ..DepotState::default()
         };
         ImportOptions {
@@ -272,12 +275,16 @@ impl Node {
         let arguments = Arguments::parse_from(["import"].into_iter().chain(options.split_whitespace()));
         let Arguments { ignore_other_columns, ignore_text, .. } = arguments;
         let answers = &Answers { ignore_other_columns, ignore_text, ..arguments.answers };
+        // The user has said that the column of row numbers can be ignored.
+        let has_row_numbers = file.split([',', '\n']).any(|cell| cell == "No");
+        let ignored_columns = arguments.ignore_column.into_iter().chain(has_row_numbers.then(|| "No".to_owned()));
         let options = ImportOptions {
             source: answers.source.as_deref().map_or(self.name.as_str(), parse_source_name).to_owned(),
-            column_overrides: arguments.ignore_column.into_iter().map(|name| (name, None)).collect(),
+            column_overrides: ignored_columns.map(|name| (name, None)).collect(),
             id_prefix: arguments.id_prefix,
             date: arguments.date,
             is_late: arguments.late,
+            has_sections: arguments.sections,
             ..self.create_options()
         };
         let check = |question: Option<Question>, messages: &Messages| match question {

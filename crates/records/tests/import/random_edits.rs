@@ -426,6 +426,8 @@ impl World {
                         false => exceptions,
                     }
                 }
+                // With cards and quantities as small as these, a row can look like the count and the sum of the others.
+                "error" if text.contains("sums other rows") => " --sections".to_owned(),
                 "changed_rows" if BTreeSet::from_iter(sequences) == wrong_sequences => {
                     " --changed-rows reverse".to_owned()
                 }

@@ -170,10 +170,10 @@ fn a_kobo_submission_is_booked_once_whichever_columns_are_exported() {
 #[test]
 fn both_copies_of_an_upload_are_one_submission() {
     for (header, row) in
-        [("kind,item,qty,_index,_id,_uuid", "receive,diesel,500"), ("card,rice,kerosene,_index,_id,_uuid", "17,5,1")]
+        [("No,kind,item,qty,_id,_uuid", "receive,diesel,500"), ("No,card,rice,kerosene,_id,_uuid", "17,5,1")]
     {
         let create_file = |numbers: &[u32]| {
-            numbers.iter().fold(format!("{header}\n"), |file, number| format!("{file}{row},1,{number},a1b2\n"))
+            numbers.iter().fold(format!("{header}\n"), |file, number| format!("{file}1,{row},{number},a1b2\n"))
         };
         assert_eq!(Node::with_file(&create_file(&[91, 92])).submissions.len(), 1);
         Node::with_file(&create_file(&[91])).assert_booked(&create_file(&[92]), "", &[]);

@@ -202,13 +202,12 @@ fn a_complete_log_corrects_a_row_that_an_excerpt_omitted() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an omitted row that returns with another date is booked again")]
 fn the_only_row_that_an_excerpt_omitted_is_corrected_when_it_returns() {
     let last_row = "2027-02-10,receive,diesel,4\n";
     let mut node = create_node(&format!("{RECEIPT}{last_row}"), "--source-by columns");
     node.import_file(&format!("date,kind,item,qty\n{last_row}"), "--changed-rows skip").unwrap();
     node.import_file(&format!("{RECEIPT}{last_row}").replace("02-08", "02-07"), "--changed-rows reverse").unwrap();
-    assert_eq!(node.get_change("rice"), 50, "known bug: an omitted row that returns with another date is booked again");
+    assert_eq!(node.get_change("rice"), 50);
 }
 
 #[test]

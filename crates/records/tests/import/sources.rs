@@ -39,7 +39,7 @@ fn kobo_submissions_count_once_and_only_unless_a_reviewer_objects() {
     let rows: String = statuses.iter().enumerate().map(|(card, status)| create_row(card, card, status)).collect();
     let file = format!("{header}\n{rows}{}", create_row(0, 99, ""));
     assert_entries(&file, &["issue rice 5 household=0", "issue rice 5 household=1", "issue rice 5 household=2"]);
-    crate::assert_not_asked(&file);
+    crate::assert_asked(&file, "column \"_status\"");
     assert_eq!(list_notices(&file)[3], "line 7: ignored: line 2 is the same submission");
     assert_refused(file.replace("Not Approved", "Non approuvé"), 5, "_validation_status");
     assert_refused("kind;item;qty;_uuid\nreceive;rice;5;a\n", 2, "export the column _id too");
@@ -122,7 +122,8 @@ fn a_tally_sheet_is_read_as_the_console_prints_it() {
     let expected =
         ["rice 10", "oil 1500"].map(|goods| format!("late_issue {goods} household=901 issued_on=2027-02-09"));
     assert_entries(file, &expected.each_ref().map(String::as_str));
-    crate::assert_not_asked(file);
+    let question = crate::find_question(file, &create_catalog_options()).unwrap();
+    assert!(question.contains("column \"Signature\"") && !question.contains("the text"), "{question}");
     assert!(!list_notices(file).concat().contains("9 February"), "the title that dates the rows is not ignored");
 }
 

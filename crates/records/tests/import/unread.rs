@@ -1,4 +1,4 @@
-//! No column and no text is interpreted by its words: it is read, known to be harmless, or asked about once.
+//! No column and no text is interpreted by its words: it is read, or asked about once.
 
 use slotledger_records::import::{Column, ImportOptions};
 
@@ -57,7 +57,7 @@ fn an_unknown_column_with_a_value_is_asked_about() {
 #[test]
 fn a_column_of_a_register_or_of_a_form_is_asked_about_too() {
     assert_asked("household,size,State\n1,4,Enrolled\n2,6,Exited\n", r#"column "State", with "Enrolled", "Exited""#);
-    assert_not_asked("No.,Name,Address,Phone number,household,size\n1,Amina,Hill Street 4,0712,17,4\n");
+    assert_asked("Name,household,size\nMoved away,17,4\n", "Moved away");
     assert_asked(
         "kind,item,qty,card,handover_date,_id,_submission_time\nissue,rice,5,17,2027-01-28,91,2027-02-10 08:00:00\n",
         "2027-01-28",
@@ -66,9 +66,9 @@ fn a_column_of_a_register_or_of_a_form_is_asked_about_too() {
         "kind,item,qty,card,today,_id,Timestamp\nissue,rice,5,17,2027-01-28,91,2027-02-10 08:00:00\n",
         "Timestamp",
     );
-    assert_not_asked(
-        "kind,item,qty,Qty received,Product name,Supplier,Delivery note no.\nreceive,rice,5,5,White rice,WFP,DN-1\n",
-    );
+    let file = "kind,item,qty,Qty received,Product name,Supplier\nreceive,oil,5,5,Vegetable oil,WFP\n";
+    assert_not_asked(file);
+    assert_asked(file.replace("Vegetable oil", "Diesel"), "Diesel");
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn the_node_remembers_the_answer_for_the_columns_that_were_shown() {
 }
 
 #[test]
-fn text_with_a_digit_is_asked_about_only_if_the_rows_lack_dates() {
+fn a_title_with_a_date_is_asked_about_only_if_the_rows_lack_their_own() {
     for text in [
         "Issues of 29/01/27",
         "Counted on 20270206",
@@ -114,13 +114,13 @@ fn text_with_a_digit_is_asked_about_only_if_the_rows_lack_dates() {
         "Signed: Ann. Form revised 6 May",
         "team 2 (January round)",
     ] {
-        for build in [|text, table| format!("{text}\n{table}"), |text, table| format!("{table}{text},\n")] {
-            assert_asked(build(text, "item,counted\ndiesel,200\n"), text);
-            assert_not_asked(build(text, "item,counted,date\ndiesel,200,2027-02-10\n"));
-            assert_not_asked(build(text, "Date: 2027-02-10\nitem,counted\ndiesel,200\n"));
-        }
+        assert_asked(format!("{text}\nitem,counted\ndiesel,200\n"), text);
+        assert_asked(format!("{text}\nDate: 2027-02-10\nitem,counted\ndiesel,200\n"), text);
+        assert_not_asked(format!("{text}\nitem,counted,date\ndiesel,200,2027-02-10\n"));
+        assert_asked(format!("item,counted,date\ndiesel,200,2027-02-10\n{text},\n"), text);
     }
-    assert_not_asked("Stock count\nitem,counted\nFuel,\ndiesel,3\nSigned by Amina,\n");
+    assert_not_asked("Stock count\nitem,counted\ndiesel,3\n");
+    assert_not_asked("Stock count March 2027\nDate: 2027-02-10\nitem,counted\ndiesel,3\n");
     let (mut node, file) = (Node::new(), "Form 12\nid,kind,item,qty\na,receive,rice,4\n");
     node.assert_asked(file, "--ignore-other-columns", "unread_parts", "Form 12");
     node.assert_booked(file, "--ignore-text", &["receive rice 4"]);

@@ -222,3 +222,12 @@ fn card_has_the_text_between_the_digits_of_its_format() {
     let file = build_formatted_workbook("kind,item,quantity,card", "issue,rice,5,41200731", r#""SV-"0000\-00000"#);
     assert_entries(file, &["issue rice 5 household=SV-0412-00731"]);
 }
+
+#[test]
+fn expiry_that_shows_no_year_is_refused() {
+    let build = |code| build_formatted_workbook("kind,item,qty,lot,expiry", "receive,amoxicillin,5,A1,46750", code);
+    for format_code in ["d-mmm", "mm/dd"] {
+        assert_refused(build(format_code), 2, "shows no year");
+    }
+    assert_entries(build("d-mmm-yy"), &["receive amoxicillin 5 expires_on=2027-12-29 lot=A1"]);
+}

@@ -27,6 +27,8 @@ pub enum Column {
     Lot,
     ExpiresOn,
     Waybill,
+    Supplier,
+    Reference,
     LossReason,
     ReasonCode,
     BookQuantity,
@@ -101,6 +103,8 @@ const SPELLINGS: &[(Column, &str, &str)] = &[
         "",
     ),
     (Column::Waybill, "waybill wb", ""),
+    (Column::Supplier, "supplier", "suppliername"),
+    (Column::Reference, "reference", ""),
     (Column::LossReason, "lossreason", ""),
     (Column::ReasonCode, "reasoncode", "reason"),
     (Column::BookQuantity, "bookquantity bookqty book bookstock bookbalance", ""),
@@ -117,14 +121,10 @@ const SPELLINGS: &[(Column, &str, &str)] = &[
     (Column::KoboRootUuid, "rootuuid metarootuuid", ""),
 ];
 /// The metadata that dates a KoboToolbox submission whose form asks for no date. `end` changes with each edit.
-const KOBO_DATES: [&str; 4] = ["today", "start", "_submission_time", "timestamp"];
+const KOBO_DATES: [&str; 4] = ["today", "start", "timestamp", "_submission_time"];
 const KOBO_DATE_RANK: Rank = 100;
-/// The columns that can neither change nor cancel a row: its number, people, addresses, documents and prices.
-const HARMLESS_NAMES: &str = "no nr n sn row line serial name fullname firstname lastname surname headofhousehold \
-    householdhead beneficiary beneficiaryname address village phone telephone mobile signature clerk storekeeper driver \
-    truck vehicle supplier donor deliverynote invoice grn price unitprice unitcost";
-/// The metadata of KoboToolbox whose names start with no underscore.
-const KOBO_NAMES: &str = "start end today deviceid username phonenumber instanceid metainstanceid metadeprecatedid";
+/// The rank of the time at which a server received a submission. The event may have been days earlier.
+pub(super) const UPLOAD_DATE_RANK: Rank = KOBO_DATE_RANK + 2;
 /// Endings that do not change a name's meaning, as in `Batch No` and `Lot code`.
 const IDENTIFIER_SUFFIXES: [&str; 8] = ["", "number", "num", "no", "nr", "n", "code", "id"];
 /// Words that make a following slash mean "per", as in `Price/unit`.
@@ -157,14 +157,6 @@ impl Column {
         };
         Some((column, NAME_RANK))
     }
-}
-
-/// Returns whether the column `name` can be ignored without a question.
-pub(super) fn is_harmless(name: &str, is_kobo: bool) -> bool {
-    let key = normalize_key(name);
-    let is_metadata = name.starts_with('_') && !key.ends_with("notes") || is_among(&key, KOBO_NAMES);
-    let mut stems = IDENTIFIER_SUFFIXES.iter().filter_map(|suffix| key.strip_suffix(suffix));
-    name == "#" || is_kobo && is_metadata || stems.any(|stem| !stem.is_empty() && is_among(stem, HARMLESS_NAMES))
 }
 
 fn find_spelling(name: &str) -> Option<(Column, Rank)> {

@@ -182,6 +182,7 @@ fn add_part(sum: &mut ImportedEntry, part: &ImportedEntry, header: &Header) -> R
             "line {line} counts another bin on another date or sheet, and goods may have moved between them"
         ));
     }
+    sum.include_time(part.time);
     Ok(())
 }
 

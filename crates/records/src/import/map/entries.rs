@@ -10,7 +10,7 @@ use super::{
     columns::Column,
     counts::merge_counts,
     header::Header,
-    identity::{FileIdentity, IdAssigner, ImportedEntry, number_entries},
+    identity::{FileIdentity, IdAssigner, ImportedEntry, has_separate_lines, number_entries},
     row_parser::RowParser,
     table::Table,
 };
@@ -49,6 +49,8 @@ pub(super) fn parse_entries(table: &Table, messages: &mut Messages) -> (Vec<Impo
         });
         messages.record_result(row.line, result);
     }
+    let counts = entries.iter().filter(|entry| entry.is_count());
+    file.counted_lots = counts.filter_map(|it| it.request.item.clone().zip(it.request.lot.clone())).collect();
     check_rows_under_totals(table, &entries, messages);
     remove_repeated_goods(table, &mut entries, messages);
     let mut entries = merge_lines(merge_counts(entries, &file.cancelled_entries, header, messages), messages);
@@ -166,10 +168,10 @@ fn merge_lines(rows: Vec<ImportedEntry>, messages: &mut Messages) -> Vec<Importe
             entry.request.lines = take_lines(&mut entry.request);
         }
         // The lines of a confirmation stay apart, so that a loss_reason closes only its own line.
-        if entry.request.kind == EntryKind::Confirm
-            && let Some(first_entry) = indexes_by_id.get(&entry.id).map(|&index: &usize| &entries[index].request)
-            && first_entry.kind == EntryKind::Confirm
-            && (&first_entry.item, &first_entry.lot) != (&entry.request.item, &entry.request.lot)
+        if has_separate_lines(entry.request.kind)
+            && let Some(first_entry) = indexes_by_id.get(&entry.id).map(|&index: &usize| &entries[index])
+            && (first_entry.request.kind, first_entry.date) == (entry.request.kind, entry.date)
+            && (&first_entry.request.item, &first_entry.request.lot) != (&entry.request.item, &entry.request.lot)
         {
             let goods = entry.request.item.iter().cloned().chain(entry.request.lot.as_ref().map(ToString::to_string));
             entry.id.extend(goods.map(|code| format!("/{code}")));
@@ -196,6 +198,9 @@ fn merge_lines(rows: Vec<ImportedEntry>, messages: &mut Messages) -> Vec<Importe
 
 fn append_line(first_entry: &mut ImportedEntry, mut entry: ImportedEntry) -> Result<(), String> {
     let mut request = first_entry.request.clone();
+    for request in [&mut request, &mut entry.request].into_iter().filter(|it| it.kind == EntryKind::Issue) {
+        request.kind = EntryKind::Basket;
+    }
     // A basket is late if any of its items is in a later ration period.
     let kinds = [request.kind, entry.request.kind];
     if kinds.contains(&EntryKind::Basket) && kinds.contains(&EntryKind::LateIssue) {
@@ -208,9 +213,14 @@ fn append_line(first_entry: &mut ImportedEntry, mut entry: ImportedEntry) -> Res
     match take_lines(&mut request).zip(take_lines(&mut entry.request)) {
         Some((lines, new_lines)) if has_lines && request == entry.request && has_same_date => {
             first_entry.request = EntryRequest { lines: Some([lines, new_lines].concat()), ..request };
+            first_entry.later_lines.push(entry.line);
+            first_entry.include_time(entry.time.or(first_entry.time));
             Ok(())
         }
-        _ => Err(format!("id {:?} is already used on line {}", entry.id, first_entry.line)),
+        _ => Err(format!(
+            "id {:?} is already used on line {}, with another date, kind or party; give the row an id of its own",
+            entry.id, first_entry.line
+        )),
     }
 }
 

@@ -7,9 +7,9 @@ use slotledger_ledger::{AfterSequence, AfterSequenceError, Card, EntryKind};
 use strum::EnumCount;
 
 use super::{
-    columns::{Column, OVERRIDE_RANK, Rank, is_harmless},
+    columns::{Column, OVERRIDE_RANK, Rank, UPLOAD_DATE_RANK},
     options::ImportOptions,
-    units::{is_dash, is_unit, normalize_unit, split_unit},
+    units::{is_dash, is_same_unit, is_unit, may_be_unit, split_unit},
 };
 use crate::import::{
     messages::{ImportError, MAX_HEADER_ROW},
@@ -100,7 +100,7 @@ impl<'a> Header<'a> {
             row.values().filter(|(_, value)| !is_dash(value)).all(|(cell_index, value)| {
                 let holds_quantities = |cell: &HeaderCell| {
                     use Column::{BookQuantity, Counted, Quantity};
-                    cell.unit.as_ref().is_none_or(|unit| normalize_unit(unit) == normalize_unit(&strip_brackets(value)))
+                    cell.unit.as_ref().is_none_or(|unit| is_same_unit(unit, &strip_brackets(value)))
                         && matches!(cell.role, Role::Unknown | Role::Field(Quantity | Counted | BookQuantity, _))
                 };
                 cells.get(cell_index).is_some_and(holds_quantities)
@@ -183,9 +183,9 @@ impl<'a> Header<'a> {
     fn holds_quantities(&self, cell_index: usize, rows: &[Row]) -> bool {
         let name = &self.cells[cell_index].name;
         let is_quantity = |value: &str| is_numeric(value) && !value.contains(['-', '/', ':']);
-        !name.is_empty()
-            && !is_harmless(name, true)
-            && rows.iter().filter_map(|row| row.get_value(cell_index)).any(is_quantity)
+        let values = || rows.iter().filter_map(|row| row.get_value(cell_index));
+        let has_row_numbers = cell_index == 0 && values().zip(1..).all(|(value, number)| value.parse() == Ok(number));
+        name.starts_with(char::is_alphabetic) && !has_row_numbers && values().any(is_quantity)
     }
 
     /// Fails if two cells have the same meaning, or if an override names no cell.
@@ -249,6 +249,12 @@ impl<'a> Header<'a> {
         self.get_index(Column::Date).map(|index| &self.cells[index]).is_some_and(|cell| {
             normalize_key(&cell.name).contains("received") && cell.role != Role::Field(Column::Date, OVERRIDE_RANK)
         })
+    }
+
+    /// Returns the name of the column of dates if it has the times at which a server received the rows.
+    pub fn get_upload_column(&self) -> Option<&str> {
+        let cell = &self.cells[self.get_index(Column::Date)?];
+        matches!(cell.role, Role::Field(_, UPLOAD_DATE_RANK..)).then_some(&cell.name)
     }
 
     /// Returns the kind that `row` or the options state, if it is valid.
@@ -342,6 +348,7 @@ impl<'a> Header<'a> {
         let index_text = lowercase_text.strip_prefix("depot").map_or(text, str::trim_start);
         match self.options.find_depot(text) {
             Some(depot) => Ok(depot),
+            None if index_text != text && self.options.catalog.is_some() => Err("no depot has this name".to_owned()),
             None if !index_text.contains(char::is_alphabetic) || is_numeric(index_text) => {
                 parse_integer(index_text, None)
             }
@@ -403,7 +410,11 @@ impl<'a> Header<'a> {
                 CellDisplay::UnsupportedFormat => {
                     "has a number format that scales or changes its value; use the format General or Text"
                 }
-                CellDisplay::Converted if matches!(role, Role::Field(Column::Lot, _)) => {
+                CellDisplay::Yearless if matches!(role, Role::Field(Column::ExpiresOn, _)) => {
+                    "shows no year, so the spreadsheet may have taken a typed month and year for a day of this year; \
+                     type the expiry with a year of four digits, and use a format that shows it"
+                }
+                CellDisplay::Converted | CellDisplay::Yearless if matches!(role, Role::Field(Column::Lot, _)) => {
                     "holds a month or an exponent, which the spreadsheet may have made of the code; format the column as \
                      text and type the code again"
                 }
@@ -414,6 +425,7 @@ impl<'a> Header<'a> {
                     "is merged with the row above, so its figure may be for each row or for all; unmerge it"
                 }
                 CellDisplay::Converted
+                | CellDisplay::Yearless
                 | CellDisplay::Struck
                 | CellDisplay::HiddenColumn
                 | CellDisplay::Merged(_)
@@ -440,12 +452,18 @@ impl HeaderCell {
     }
 }
 
-/// Returns the value after a label such as `Date:` in `title_rows`, which is in the label's cell or the next that has one.
+/// Returns the line and the value of the first label of `column` in `title_rows`.
 pub(super) fn find_labelled_value(title_rows: &[Row], column: Column) -> Option<(u64, &str)> {
-    title_rows.iter().find_map(|row| {
-        row.values().find_map(|(cell_index, cell)| {
+    iter_labelled_values(title_rows).find(|(other, ..)| *other == column).map(|(_, line, value)| (line, value))
+}
+
+/// Iterates over the labels in `title_rows` that name a field, such as `Date:`. Each has its line and its value, which is
+/// in the label's cell or the next that has one.
+pub(super) fn iter_labelled_values(title_rows: &[Row]) -> impl Iterator<Item = (Column, u64, &str)> {
+    title_rows.iter().flat_map(|row| {
+        row.values().filter_map(|(cell_index, cell)| {
             let (label, value) = cell.split_once(':').unwrap_or((cell, ""));
-            Column::from_name(label, false, |_| false).filter(|(labelled_column, _)| *labelled_column == column)?;
+            let (column, _) = Column::from_name(label, false, |_| false)?;
             // A merged label is followed by blank cells, and a label without a value by the next label.
             let next_value = row.values().find(|&(index, _)| index > cell_index).filter(|&(index, value)| {
                 let is_label =
@@ -453,7 +471,7 @@ pub(super) fn find_labelled_value(title_rows: &[Row], column: Column) -> Option<
                 index == cell_index + 1 || !is_label
             });
             let value = Some(value.trim()).filter(|value| !value.is_empty()).or(next_value.map(|(_, value)| value))?;
-            Some((row.line, value))
+            Some((column, row.line, value))
         })
     })
 }
@@ -477,8 +495,8 @@ fn read_cells(row: &Row, options: &ImportOptions) -> Vec<HeaderCell> {
         let is_ration =
             |note: &str| is_numeric(note) && ["per household", "per person"].iter().any(|end| note.ends_with(end));
         let text = text.split_once('\n').filter(|(_, note)| is_ration(note)).map_or(text, |(text, _)| text.trim_end());
-        let is_known_unit = |word: &&str| is_unit(word.trim(), options.catalog.as_ref());
-        let (stem, mut unit) = match text.split('+').skip(1).find(is_known_unit).filter(|_| is_hashtag(name)) {
+        let is_any_unit = |word: &&str| may_be_unit(word.trim(), options.catalog.as_ref());
+        let (stem, mut unit) = match text.split('+').skip(1).find(is_any_unit).filter(|_| is_hashtag(name)) {
             // A hashtag's attributes have no order.
             Some(unit) => (text.replacen(&format!("+{unit}"), "", 1), Some(unit.trim().to_owned())),
             None => {
@@ -496,7 +514,7 @@ fn read_cells(row: &Row, options: &ImportOptions) -> Vec<HeaderCell> {
         // A name that the user maps may have its unit anywhere, as in `Kg` or `Bags received`.
         if unit.is_none() && matches!(role, Role::Field(_, OVERRIDE_RANK)) {
             let words = split_words(text);
-            let units = Vec::from_iter(words.iter().map(String::as_str).filter(is_known_unit));
+            let units = Vec::from_iter(words.iter().map(String::as_str).filter(is_any_unit));
             unit = (!units.is_empty()).then(|| units.join(" "));
         }
         HeaderCell { name: name.to_owned(), stem, unit, role }

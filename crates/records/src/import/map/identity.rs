@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use serde::Serialize;
-use slotledger_ledger::{Date, EntryKind, EntryRequest};
+use slotledger_ledger::{Date, EntryKind, EntryRequest, LotCode};
 
 use super::{
     columns::Column,
@@ -17,6 +17,7 @@ use crate::import::read::{
 };
 
 pub(crate) const KOBO_ID_PREFIX: &str = "kobo/";
+pub(crate) const STOCKTAKE_ID_PREFIX: &str = "stocktake-";
 const KOBO_UUID_PREFIX: &str = "uuid:";
 
 /// An entry that was read from a file. It serializes as the body of `POST /v1/entries`.
@@ -25,6 +26,9 @@ pub struct ImportedEntry {
     /// The line on which the entry's first row starts.
     #[serde(skip)]
     pub line: u64,
+    /// For each of `request.lines` after the first, the line on which its row starts.
+    #[serde(skip)]
+    pub(crate) later_lines: Vec<u64>,
     /// The idempotency key.
     pub id: String,
     /// The entry.
@@ -36,6 +40,9 @@ pub struct ImportedEntry {
     /// The time of day of the event.
     #[serde(skip)]
     pub(crate) time: Option<TimeOfDay>,
+    /// The time of the entry's last row, if that is later than `time`.
+    #[serde(skip)]
+    pub(crate) end_time: Option<TimeOfDay>,
     /// The place of counted goods in the depot.
     #[serde(skip)]
     pub(crate) bin: Option<String>,
@@ -83,6 +90,8 @@ pub struct FileIdentity {
     pub(crate) row_ids: HashSet<String>,
     /// The entries that the rows with a void status would be.
     pub(crate) cancelled_entries: Vec<ImportedEntry>,
+    /// The item and the lot of each row that counts a lot, even with a blank figure.
+    pub(crate) counted_lots: HashSet<(String, LotCode)>,
 }
 
 impl FileIdentity {
@@ -112,10 +121,22 @@ impl ImportedEntry {
         self.request.kind == EntryKind::Count
     }
 
+    /// Widens the entry's time by that of a further row. It is unknown unless every row has one.
+    pub(super) fn include_time(&mut self, time: Option<TimeOfDay>) {
+        let times =
+            self.time.zip(time).map(|(first, time)| (first.min(time), self.end_time.unwrap_or(first).max(time)));
+        (self.time, self.end_time) = (times.map(|it| it.0), times.filter(|it| it.0 < it.1).map(|it| it.1));
+    }
+
     /// Returns the id under which the entry is submitted.
     pub fn get_submission_id(&self) -> String {
         self.identity.file_hash.as_ref().map_or_else(|| self.id.clone(), |hash| format!("{}/{hash}", self.id))
     }
+}
+
+/// Returns whether the rows of `kind` with one id are entries of their own. Their ids then end with their goods.
+pub(crate) fn has_separate_lines(kind: EntryKind) -> bool {
+    matches!(kind, EntryKind::Confirm | EntryKind::Receive | EntryKind::WriteOff)
 }
 
 /// The ids of one row.
@@ -141,7 +162,8 @@ impl<'a> IdAssigner<'a> {
     /// Sets the ids of the `entries` of `row`, and returns those that the file gives the row.
     pub fn assign_ids(&mut self, row: &Row, entries: &mut [ImportedEntry]) -> Result<RowIds, String> {
         let mut row_ids = self.read_ids(row)?;
-        let reference = entries.first().and_then(|entry| entry.request.reference.as_ref());
+        let transfer = entries.first().filter(|entry| entry.request.kind == EntryKind::Transfer);
+        let reference = transfer.and_then(|entry| entry.request.reference.as_ref());
         let mut reference_id = reference.filter(|_| row_ids.id.is_none()).map(|text| format!("waybill/{text}"));
         if let Some(prefix) = &self.header.options.id_prefix {
             let ids = row_ids.id.iter_mut().chain(&mut row_ids.uuid).chain(&mut reference_id);
@@ -193,9 +215,13 @@ impl<'a> IdAssigner<'a> {
 
     /// The hash does not depend on the order of the columns, or on the spelling of a field.
     fn hash_cells(&self, row: &Row, entries: &[ImportedEntry]) -> String {
-        use Column::{Bin, Destination, Lot, Origin, Waybill};
+        use Column::{Bin, Destination, Lot, Origin, Reference, Supplier, Waybill};
         let is_included = |cell: &HeaderCell| {
-            !cell.is_read() || matches!(cell.role, Role::Field(Bin | Destination | Lot | Origin | Waybill, _))
+            !cell.is_read()
+                || matches!(
+                    cell.role,
+                    Role::Field(Bin | Destination | Lot | Origin | Reference | Supplier | Waybill, _)
+                )
         };
         let cells = row.values().filter(|(index, _)| self.header.cells.get(*index).is_some_and(is_included));
         let keys =
@@ -217,7 +243,7 @@ fn hash_fields(ImportedEntry { request: it, date, time, .. }: &ImportedEntry) ->
 /// A stocktake has one count of each item and lot.
 fn format_stocktake_id(EntryRequest { after_sequence, item, lot, .. }: &EntryRequest) -> Option<String> {
     let lot_suffix = lot.as_ref().map(|lot| format!("/{lot}")).unwrap_or_default();
-    Some(format!("stocktake-{}/{}{lot_suffix}", (*after_sequence)?, item.as_ref()?))
+    Some(format!("{STOCKTAKE_ID_PREFIX}{}/{}{lot_suffix}", (*after_sequence)?, item.as_ref()?))
 }
 
 /// Gives each of `entries` without an id its number after `prefix`.

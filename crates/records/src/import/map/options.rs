@@ -28,7 +28,7 @@ pub struct ImportOptions {
     pub column_overrides: Vec<(String, Option<Column>)>,
     /// Reads the file as a register even if it has columns of items.
     pub is_register: bool,
-    /// States that the rows under a totals row are entries, and no further totals.
+    /// States that each row with a card or an item, and without the label of a total, is an entry.
     pub has_sections: bool,
     /// The kind of rows that name none.
     pub kind: Option<EntryKind>,

@@ -1,5 +1,7 @@
 //! Converts one row to entry requests.
 
+use std::collections::HashSet;
+
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, LotCode, Quantity, ReasonCode};
 use strum::VariantArray;
@@ -7,18 +9,18 @@ use strum::VariantArray;
 use super::{
     columns::Column,
     counts::is_stocked,
-    header::{Header, Layout, find_labelled_value},
+    header::{Header, Layout, find_labelled_value, iter_labelled_values},
     identity::{Identity, ImportedEntry},
     options::ImportOptions,
     table::Table,
-    units::{build_quantity, has_small_base_unit, is_base_unit, is_dash, is_item_unit, normalize_unit},
+    units::{build_quantity, has_small_base_unit, is_base_unit, is_dash, is_item_unit, is_same_unit},
 };
 use crate::import::{
     messages::Messages,
     read::{
         date::{
-            DateOrder, TimeOfDay, find_date_order, parse_date, parse_expiry, parse_time_cell, parse_time_of_day,
-            parse_timestamp,
+            DateOrder, TimeOfDay, find_date_order, has_time, is_converted_code, parse_date, parse_expiry,
+            parse_time_cell, parse_time_of_day, parse_timestamp,
         },
         number::split_quantity,
         row::Row,
@@ -31,6 +33,8 @@ pub(super) struct RowParser<'a> {
     options: &'a ImportOptions,
     /// The date and the text of the title `Date:`, unless the user gives a date.
     title_date: Option<(Date, &'a str)>,
+    /// The codes of the items that the file counts.
+    counted_items: HashSet<&'a str>,
     /// The line and the text of each cell of the column of units.
     units: Vec<(u64, &'a str)>,
 }
@@ -47,10 +51,25 @@ impl<'a> RowParser<'a> {
             }
             Err(_) => None,
         });
+        let needs_title =
+            header.layout == Layout::Tally || !header.contains(Column::Date) || header.has_arrival_dates();
+        if let Some((date, first_text)) = title_date.filter(|_| needs_title) {
+            for (_, line, text) in iter_labelled_values(&table.title_rows).filter(|it| it.0 == Column::Date) {
+                if parse_date(text, options.date_order) != Ok(date) {
+                    let message =
+                        format!("the rows' date may be {first_text:?} or {text:?}; remove one, or pass --date");
+                    messages.add_error(line, message);
+                }
+            }
+        }
         Self {
             header,
             options,
             title_date,
+            counted_items: (table.rows.iter())
+                .filter(|row| header.get_kind(row).or(header.get_default_kind()) == Some(EntryKind::Count))
+                .filter_map(|row| Some(&*options.find_item(header.get_cell(row, Column::Item)?)?.code))
+                .collect(),
             units: table.rows.iter().filter_map(|row| Some((row.line, header.get_cell(row, Column::Unit)?))).collect(),
         }
     }
@@ -67,7 +86,7 @@ impl<'a> RowParser<'a> {
         let is_counted = kind == EntryKind::Count && header.contains(Column::Counted);
         let [column, other_column] =
             if is_counted { [Column::Counted, Column::Quantity] } else { [Column::Quantity, Column::Counted] };
-        self.ignore_cell(row, other_column, &format!("kind {kind} takes its quantity from {column}"), messages);
+        self.skip_cell(row, other_column, messages);
         let code = header.get_cell(row, Column::Item);
         let quantity = self.parse_quantity(row, column, code)?;
         Ok(vec![self.build_entry(
@@ -109,8 +128,8 @@ impl<'a> RowParser<'a> {
             household: header.parse_card(row, Column::Household)?,
             counterparty: self.parse_counterparty(row, kind, messages)?,
             recipient: header.get_cell(row, Column::Recipient).map(str::to_ascii_lowercase),
-            lot: header
-                .parse_cell(row, Column::Lot, |text| text.parse::<LotCode>().map_err(|error| error.to_string()))?,
+            lot: header.parse_cell(row, Column::Lot, parse_lot)?,
+            supplier: header.get_cell(row, Column::Supplier).filter(|_| kind == EntryKind::Receive).map(Into::into),
             expires_on: header.parse_cell(row, Column::ExpiresOn, |text| parse_expiry(text, expiry_order))?,
             loss_reason: header.parse_cell(row, Column::LossReason, parse_reason)?,
             reason_code: header.parse_cell(row, Column::ReasonCode, parse_reason)?,
@@ -123,14 +142,21 @@ impl<'a> RowParser<'a> {
         let date_text = header.get_cell(row, Column::Date).filter(|_| self.has_date_column(kind));
         let date = self.parse_event_date(row, &request, messages)?;
         let waybill_error = header.parse_waybill(row, &mut request, date)?;
-        if !has_waybill(kind) {
-            self.ignore_cell(row, Column::Waybill, &format!("kind {kind} has none"), messages);
+        for (column, is_read) in [
+            (Column::Waybill, has_waybill(kind)),
+            (Column::Supplier, request.supplier.is_some()),
+            (Column::Reference, request.reference.as_deref() == header.get_cell(row, Column::Reference)),
+            (Column::AfterSequence, kind == EntryKind::Count),
+        ] {
+            if !is_read {
+                self.skip_cell(row, column, messages);
+            }
         }
         check_book_unit(&request, item)?;
         let mut bin = header.get_cell(row, Column::Bin).map(str::to_lowercase);
-        if let Some(item) = item.filter(|item| !item.is_lot_tracked) {
+        if item.is_some_and(|item| !item.is_lot_tracked) {
             for column in [Column::Lot, Column::ExpiresOn] {
-                self.ignore_cell(row, column, &format!("{} is not tracked by lot", item.code), messages);
+                self.skip_cell(row, column, messages);
             }
             // The counts of such lots add up, as those of bins do.
             bin = request.lot.take().map(|lot| format!("{lot} {}", bin.as_deref().unwrap_or_default())).or(bin);
@@ -140,8 +166,29 @@ impl<'a> RowParser<'a> {
         self.apply_date(&mut request, date, item)?;
         let bin_name = header.get_cell(row, Column::Bin).filter(|_| kind == EntryKind::Count);
         let bins = Vec::from_iter(bin_name.map(|name| (hash_bin(name), is_stocked(&request))));
-        let (time, identity) = (self.read_time(row, kind, date_text), Identity::default());
-        Ok(ImportedEntry { line: row.line, id: String::new(), request, date, time, bin, bins, waybill_error, identity })
+        let time = self.read_time(row, kind, date_text);
+        let time_text = date_text.filter(|text| has_time(text)).or(header.get_cell(row, Column::Time));
+        if let Some(text) = time_text.filter(|_| time.is_none()) {
+            // The order of the lines would decide in its place.
+            if item.is_some_and(|item| self.counted_items.contains(&*item.code)) {
+                return Err(format!("time {text:?}: expected one time of day, such as 02:30, 14:30 or 2:30 pm"));
+            }
+            self.skip_cell(row, Column::Time, messages);
+        }
+        let (line, id, identity) = (row.line, String::new(), Identity::default());
+        Ok(ImportedEntry {
+            line,
+            later_lines: Vec::new(),
+            id,
+            request,
+            date,
+            time,
+            end_time: None,
+            bin,
+            bins,
+            waybill_error,
+            identity,
+        })
     }
 
     /// Fails if the lot of `request` is new, and equals a held one as a number. A spreadsheet stores `0241107` as 241107.
@@ -166,10 +213,10 @@ impl<'a> RowParser<'a> {
         }
     }
 
-    fn ignore_cell(&self, row: &Row, column: Column, cause: &str, messages: &mut Messages) {
-        if self.header.get_cell(row, column).is_some() {
-            messages.add_notice(row.line, format!("ignored {column}: {cause}"));
-        }
+    /// Leaves the cell of `row` in `column` to the question about unread parts.
+    fn skip_cell(&self, row: &Row, column: Column, messages: &mut Messages) {
+        let cell_index = self.header.get_index(column).filter(|&index| row.get_value(index).is_some());
+        messages.unread_cells.extend(cell_index.map(|index| (row.line, index)));
     }
 
     /// Returns the other depot of a transfer, and checks the columns that must name the submitting depot.
@@ -200,7 +247,7 @@ impl<'a> RowParser<'a> {
                     "{other_column} {name:?} is a depot, so the kind must be transfer or confirm, not {kind}"
                 ));
             }
-            self.ignore_cell(row, other_column, &format!("kind {kind} has none"), messages);
+            self.skip_cell(row, other_column, messages);
             return Ok(counterparty);
         }
         match (counterparty, header.parse_depot(row, other_column)?) {
@@ -230,7 +277,17 @@ impl<'a> RowParser<'a> {
         });
         let default_date = self.options.date.or(title_date.map(|(date, _)| date));
         if !self.has_date_column(request.kind) {
-            self.ignore_cell(row, Column::Date, "it is that of the goods' arrival", messages);
+            self.skip_cell(row, Column::Date, messages);
+            // The time of an undated count is asked about.
+            if let Some(name) = self.header.get_upload_column()
+                && default_date.is_none()
+                && request.kind != EntryKind::Count
+            {
+                return Err(format!(
+                    "{name} is the time of the upload, and the goods may have moved earlier; pass --date, or --column \
+                     {name}=date if each row was uploaded at once"
+                ));
+            }
             return Ok(default_date);
         }
         let (date_order, zone_minutes) = (self.get_date_order(Column::Date), self.options.get_zone_minutes());
@@ -258,9 +315,10 @@ impl<'a> RowParser<'a> {
             .or_else(|| parse_time_of_day(title?.1, zone_minutes))
     }
 
-    /// Returns false if the dates are those of a column such as `Date received`, which a count sheet has for each lot.
+    /// Returns false if the dates are those of a column such as `Date received`, which a count sheet has for each lot, or
+    /// those of the rows' upload.
     fn has_date_column(&self, kind: EntryKind) -> bool {
-        kind != EntryKind::Count || !self.header.has_arrival_dates()
+        (kind != EntryKind::Count || !self.header.has_arrival_dates()) && self.header.get_upload_column().is_none()
     }
 
     /// Makes sure that an issue is charged to the ration period of its date.
@@ -303,9 +361,7 @@ impl<'a> RowParser<'a> {
         let (number, cell_unit) = split_quantity(text, header.get_decimal_mark(row, Some(cell_index)))?;
         let (unit, row_unit) =
             (cell_unit.or(header.cells[cell_index].unit.as_deref()), header.get_cell(row, Column::Unit));
-        if let Some((unit, row_unit)) =
-            unit.zip(row_unit).filter(|(left, right)| normalize_unit(left) != normalize_unit(right))
-        {
+        if let Some((unit, row_unit)) = unit.zip(row_unit).filter(|(left, right)| !is_same_unit(left, right)) {
             return Err(format!("its unit is {unit:?}, but the column of units has {row_unit:?}"));
         }
         if let Some(item) = item.filter(|_| unit.or(row_unit).is_none() && number != "0") {
@@ -324,6 +380,15 @@ impl<'a> RowParser<'a> {
         }
         build_quantity(&number, unit.or(row_unit), item)
     }
+}
+
+fn parse_lot(text: &str) -> Result<LotCode, String> {
+    if is_converted_code(text) {
+        return Err("a spreadsheet may have made this date of the code; format the column as text and type the code \
+                    again, in capital letters"
+            .to_owned());
+    }
+    text.parse::<LotCode>().map_err(|error| error.to_string())
 }
 
 fn hash_bin(name: &str) -> u16 {

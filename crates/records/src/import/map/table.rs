@@ -6,7 +6,7 @@ use super::{
     columns::Column,
     header::{Header, Layout, describe_strikethrough},
     options::ImportOptions,
-    titles::{check_titles, is_text},
+    titles::{check_titles, has_figure, is_text},
     totals::remove_totals,
 };
 use crate::import::{
@@ -15,7 +15,7 @@ use crate::import::{
         csv_rows,
         number::{DecimalMark, split_quantity},
         row::{CellDisplay, Row, is_formula_error},
-        words::{hash_bytes, is_among, normalize_key},
+        words::{hash_bytes, is_among, normalize_keyword},
         xlsx_rows,
     },
 };
@@ -35,8 +35,10 @@ pub(super) struct Table<'a> {
     pub header: Header<'a>,
     /// The rows above the header, and those between its names and its hashtags.
     pub title_rows: Vec<Row>,
-    /// The rows under the header that have neither a figure nor goods, such as footers, and the text of totals rows.
+    /// The rows under the header that have neither a figure nor goods, such as footers, and those that may be totals.
     pub text_rows: Vec<Row>,
+    /// The text of the totals rows whose figures are sums of other rows.
+    pub label_rows: Vec<Row>,
     pub rows: Vec<Row>,
     /// The rows whose status is void.
     pub cancelled_rows: Vec<Row>,
@@ -95,16 +97,22 @@ impl<'a> Table<'a> {
                 None => {}
             }
         }
-        let totals_rows = remove_totals(&mut rows, &header, messages);
-        for row in totals_rows.iter().filter(|row| !is_text(row, &header)) {
+        let (mut totals_rows, mut label_rows) = (Vec::new(), Vec::new());
+        for (row, is_verified) in remove_totals(&mut rows, &header, messages) {
+            text_rows.retain(|other| other.line != row.line);
             let is_number = |cell| {
                 [DecimalMark::Point, DecimalMark::Comma].iter().any(|&it| split_quantity(cell, Some(it)).is_ok())
             };
             let record = row.cells().filter(|cell| !is_number(cell) && options.find_item(cell).is_none()).collect();
-            text_rows.push(Row { line: row.line, record, ..Row::default() });
+            match is_verified {
+                true => label_rows.push(Row { line: row.line, record, ..Row::default() }),
+                false => text_rows.push(row.clone()),
+            }
+            totals_rows.push(row);
         }
+        check_blank_statuses(&rows, &header, messages);
         rows.retain(|row| messages.record_result(row.line, header.check_cells(row)).is_some());
-        Ok(Self { header, title_rows, text_rows, rows, cancelled_rows, totals_rows, file_hash })
+        Ok(Self { header, title_rows, text_rows, label_rows, rows, cancelled_rows, totals_rows, file_hash })
     }
 
     /// Returns the one of `rows` that starts on `line`.
@@ -145,6 +153,20 @@ fn read_rows(bytes: &[u8], options: &ImportOptions, messages: &mut Messages) -> 
     csv_rows::read_rows(&text, candidates.min().ok_or(ImportError::MissingHeader)?.1)
 }
 
+pub(super) fn is_void_status(key: &str) -> bool {
+    is_among(key, VOID_STATUSES)
+}
+
+/// Adds an error for each of `rows` of data without a status, if another states that it was completed.
+fn check_blank_statuses(rows: &[Row], header: &Header, messages: &mut Messages) {
+    let get_status = |row| header.get_cell(row, Column::Status).filter(|_| !header.is_openboxes);
+    let Some((line, status)) = rows.iter().find_map(|row| Some((row.line, get_status(row)?))) else { return };
+    for row in rows.iter().filter(|row| get_status(row).is_none() && has_figure(row, header)) {
+        let message = format!("status is blank, but line {line} has {status:?}; fill it in or pass --ignore-column");
+        messages.add_error(row.line, message);
+    }
+}
+
 enum RowClass {
     Data,
     /// A row without an event, with its description.
@@ -165,15 +187,15 @@ fn classify_row(row: &Row, header: &Header, has_uniform_width: bool) -> Result<R
     for column in [Column::KoboValidationStatus, Column::Status] {
         // OpenBoxes' status is a stock level.
         let Some(status) = header.get_cell(row, column).filter(|_| !header.is_openboxes) else { continue };
-        let key = normalize_key(status);
+        let key = normalize_keyword(status).unwrap_or_default();
         let key = key.strip_prefix("validationstatus").unwrap_or(&key);
         // Ignoring a cancelled household would leave its card valid if it is registered already.
-        if is_among(key, VOID_STATUSES) && (header.layout != Layout::Register || column != Column::Status) {
+        if is_void_status(key) && (header.layout != Layout::Register || column != Column::Status) {
             return Ok(RowClass::Cancelled(format!("its {column} is {status:?}")));
         }
         let is_arrival = matches!(header.get_kind(row), Some(EntryKind::Receive | EntryKind::Confirm));
         let is_completed = is_among(key, COMPLETED_STATUSES) || (!is_arrival && is_among(key, DEPARTED_STATUSES));
-        if !key.is_empty() && !is_completed {
+        if !is_completed {
             return Err(format!(
                 "{column} {status:?} does not show that the row is valid; remove the row or pass --ignore-column"
             ));

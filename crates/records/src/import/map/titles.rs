@@ -38,7 +38,7 @@ pub(super) fn is_text(row: &Row, header: &Header) -> bool {
     !has_figure(row, header) && !is_entry(row, header)
 }
 
-fn has_figure(row: &Row, header: &Header) -> bool {
+pub(super) fn has_figure(row: &Row, header: &Header) -> bool {
     header.list_figure_indexes().into_iter().any(|cell_index| {
         row.get_value(cell_index)
             .is_some_and(|value| split_quantity(value, header.get_decimal_mark(row, Some(cell_index))).is_ok())

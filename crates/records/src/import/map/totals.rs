@@ -1,5 +1,5 @@
-//! Recognizes totals rows. A label alone does not decide, because "Total" also names a supplier of fuel: a row that
-//! could be an entry is ignored only if its figures are sums of other rows.
+//! Recognizes totals rows. Only its figures show that a row is a total: "Total" also names a supplier of fuel, and a total
+//! may have any label or none.
 
 use std::collections::HashMap;
 
@@ -8,6 +8,7 @@ use slotledger_ledger::EntryKind;
 use super::{
     columns::Column,
     header::{Header, Layout, Role},
+    titles::has_figure,
 };
 use crate::import::{
     messages::Messages,
@@ -22,6 +23,10 @@ const LABEL_WORDS: &str = "total totals subtotal subtotals sum totaux totale tot
 const QUALIFIER_WORDS: &str = "grand sub sous page running carried brought balance";
 const AMBIGUOUS_TOTAL_ERROR: &str = "the row is labelled as a total or sums the rows above it, but may be an \
                                                 entry; remove the row or the label, or unmerge its cells";
+const UNLABELLED_TOTAL_ERROR: &str = "the row sums other rows or numbers the columns, so it may be no entry; remove it, or \
+                                      pass --sections if it is one";
+/// An entry often equals the sum of fewer rows, so that alone raises no doubt.
+const MIN_SUMMED_ROW_COUNT: usize = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Label {
@@ -41,13 +46,16 @@ enum Label {
 struct Sums {
     figures: Vec<f64>,
     row_count: usize,
+    /// The number of the rows that have a figure above 0.
+    nonzero_count: usize,
 }
 
 /// Sums over all rows (the key `None`) and over the rows of each item.
 type SumsByItem = HashMap<Option<String>, Sums>;
 
-/// Removes and returns the totals rows, with a notice. Removes with an error the rows that may or may not be totals.
-pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut Messages) -> Vec<Row> {
+/// Removes and returns the totals rows, each with whether it is verified. The user must confirm the others. Removes with an
+/// error the rows that may be totals or entries.
+pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut Messages) -> Vec<(Row, bool)> {
     let figure_indexes = header.list_figure_indexes();
     let has_key = |row: &Row| {
         let key_columns: &[Column] = match (header.layout, header.get_kind(row)) {
@@ -61,10 +69,6 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             .any(|value| !is_label(value, header) || has_digit(value))
     };
     let labels: Vec<_> = rows.iter().map(|row| find_label(row, header)).collect();
-    let is_candidate = |row: &Row, label| label != Label::None || !has_key(row);
-    if !rows.iter().zip(&labels).any(|(row, &label)| is_candidate(row, label)) {
-        return Vec::new();
-    }
     let read_figures = |row: &Row| -> Vec<f64> {
         let read_figure = |&cell_index: &usize| {
             let decimal_mark = header.get_decimal_mark(row, Some(cell_index));
@@ -74,17 +78,29 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
     };
     let list_keys =
         |row: &Row| [None].into_iter().chain(header.get_cell(row, Column::Item).map(|item| Some(item.to_lowercase())));
-    let add_row = |sums: &mut SumsByItem, row: &Row| {
-        list_keys(row).for_each(|key| sums.entry(key).or_default().add_figures(&read_figures(row)));
+    let add_row = |sums: &mut SumsByItem, row: &Row, figures: &[f64]| {
+        list_keys(row).for_each(|key| sums.entry(key).or_default().add_figures(figures));
     };
+    let row_figures = Vec::from_iter(rows.iter().map(read_figures));
     let [mut file_sums, mut running_sums, mut section_sums]: [SumsByItem; 3] = Default::default();
-    for (row, _) in rows.iter().zip(&labels).filter(|(row, label)| **label <= Label::Weak && has_key(row)) {
-        add_row(&mut file_sums, row);
+    for ((row, figures), _) in
+        rows.iter().zip(&row_figures).zip(&labels).filter(|it| *it.1 <= Label::Weak && has_key(it.0.0))
+    {
+        add_row(&mut file_sums, row, figures);
     }
-    let mut labels = labels.into_iter();
+    let first_line = rows.first().map(|row| row.line);
+    let last_line = rows.iter().rfind(|row| has_figure(row, header)).map(|row| row.line);
+    let has_one_kind = header.get_index(Column::Kind).is_none_or(|index| {
+        rows.iter().filter_map(|row| row.get_value(index)).is_sorted_by(|left, right| left.eq_ignore_ascii_case(right))
+    });
+    let card_lengths =
+        Vec::from_iter(rows.iter().filter_map(|row| Some(header.get_cell(row, Column::Household)?.len())));
+    let has_short_card = card_lengths.split_last().is_some_and(|(last, others)| others.iter().all(|it| it > last));
+    let mut row_facts = labels.into_iter().zip(row_figures);
     let mut totals_rows = Vec::new();
     rows.retain(|row| {
-        let label = labels.next().unwrap_or(Label::None);
+        let (label, figures) = row_facts.next().expect("each row has a label and figures");
+        let (is_first, is_last) = (Some(row.line) == first_line, Some(row.line) == last_line);
         let count_summed_rows = || {
             if figure_indexes.iter().all(|&cell_index| row.get_value(cell_index).is_none()) {
                 return 0;
@@ -94,11 +110,30 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
                 .into_iter()
                 .chain((!matches!(label, Label::Merged | Label::Weak)).then_some(&file_sums));
             let sums = sums.flat_map(|sums| list_keys(row).filter_map(|key| sums.get(&key)));
-            sums.filter(|sums| sums.equals(&read_figures(row))).map(|sums| sums.row_count).max().unwrap_or(0)
+            sums.filter(|sums| sums.equals(&figures)).map(|sums| sums.row_count).max().unwrap_or(0)
+        };
+        let may_be_unlabelled_total = || {
+            // A total may have a number of households or persons in the place of a card.
+            let card_number = header.get_cell(row, Column::Household).and_then(|text| text.parse().ok());
+            let is_sum = |sums: &Sums| {
+                let has_count =
+                    card_number == Some(sums.row_count) || is_last && card_number.is_some() && has_short_card;
+                sums.equals(&figures) && sums.nonzero_count >= if has_count { 2 } else { MIN_SUMMED_ROW_COUNT }
+            };
+            let mut sums =
+                [&running_sums, &section_sums].into_iter().flat_map(|it| list_keys(row).filter_map(|key| it.get(&key)));
+            let other_sums =
+                file_sums.get(&None).filter(|_| is_first && card_number.is_some()).map(|it| it.exclude_row(&figures));
+            has_one_kind && sums.any(is_sum)
+                || other_sums
+                    .is_some_and(|sums| card_number == Some(sums.row_count) && sums.row_count > 2 && is_sum(&sums))
+                || is_first && has_column_numbers(row, header)
         };
         let is_total = match (label, has_key(row)) {
-            (Label::None, true) => Some(false),
-            (Label::None, false) => Some(header.get_cell(row, Column::Kind).is_none() && count_summed_rows() > 1),
+            (Label::None, true) => (header.options.has_sections || !may_be_unlabelled_total()).then_some(false),
+            (Label::None, false) => Some(
+                header.get_cell(row, Column::Kind).is_none() && !may_be_event(row, header) && count_summed_rows() > 1,
+            ),
             (Label::Merged, false) => Some(count_summed_rows() > 1),
             (Label::Weak, false) => Some(header.get_cell(row, Column::Kind).is_none() || count_summed_rows() > 0),
             (_, false) => Some(true),
@@ -115,17 +150,36 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             }
         };
         match is_total {
-            Some(false) => [&mut running_sums, &mut section_sums].into_iter().for_each(|sums| add_row(sums, row)),
+            Some(false) => {
+                [&mut running_sums, &mut section_sums].into_iter().for_each(|sums| add_row(sums, row, &figures))
+            }
             Some(true) => {
-                messages.add_notice(row.line, "ignored: a totals row");
-                totals_rows.push(row.clone());
+                let has_plain_label = row.values().any(|(_, value)| is_label(value, header) && is_only_label(value));
+                // Any other row without a card or an item may be an entry that lacks it.
+                let is_verified = match label {
+                    _ if !has_figure(row, header) => has_plain_label,
+                    Label::None => is_last && row.values().all(|(index, _)| figure_indexes.contains(&index)),
+                    Label::Weak => has_plain_label && count_summed_rows() > 0,
+                    Label::Merged | Label::Leading | Label::InField => count_summed_rows() > 0,
+                };
+                if is_verified {
+                    messages.add_notice(row.line, "ignored: a totals row");
+                }
+                totals_rows.push((row.clone(), is_verified));
                 section_sums.retain(|key, _| has_key(row) && !list_keys(row).any(|own_key| own_key == *key));
             }
+            None if label == Label::None => messages.add_error(row.line, UNLABELLED_TOTAL_ERROR),
             None => messages.add_error(row.line, AMBIGUOUS_TOTAL_ERROR),
         }
         is_total == Some(false)
     });
     totals_rows
+}
+
+/// Returns whether `row` has the numbers from 1 on, as printed forms have under their header.
+fn has_column_numbers(row: &Row, header: &Header) -> bool {
+    let is_number = |(index, value): (usize, &str)| value.trim_matches(['(', ')']).parse() == Ok(index + 1);
+    header.cells.len() > 2 && row.values().count() == header.cells.len() && row.values().all(is_number)
 }
 
 fn has_label(row: &Row, header: &Header, columns: &[Column]) -> bool {
@@ -142,6 +196,8 @@ fn find_label(row: &Row, header: &Header) -> Label {
     let labelled_cells = row.values().enumerate().filter(|(_, (_, value))| is_label(value, header));
     let labels = labelled_cells.map(|(value_index, (cell_index, value))| match header.cells[cell_index].role {
         Role::Excluded => Label::None,
+        Role::Field(Column::Supplier, _) if value_index == 0 => Label::Leading,
+        Role::Field(Column::Supplier, _) => Label::Weak,
         Role::Field(..) | Role::Item(_) if !has_digit(value) || value.contains(' ') => Label::InField,
         // In a list of households, the first column holds names, such as "Sum Wai".
         Role::Unknown | Role::Superseded(_)
@@ -187,6 +243,15 @@ impl Sums {
         self.figures.resize(figures.len(), 0.0);
         self.figures.iter_mut().zip(figures).for_each(|(sum, figure)| *sum += figure);
         self.row_count += 1;
+        self.nonzero_count += usize::from(figures.iter().any(|&figure| figure > 0.0));
+    }
+
+    fn exclude_row(&self, figures: &[f64]) -> Self {
+        Self {
+            figures: self.figures.iter().zip(figures).map(|(sum, figure)| sum - figure).collect(),
+            row_count: self.row_count - 1,
+            nonzero_count: self.nonzero_count.saturating_sub(1),
+        }
     }
 
     fn equals(&self, figures: &[f64]) -> bool {

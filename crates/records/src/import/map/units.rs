@@ -14,21 +14,45 @@ const METRIC_SPELLINGS: [(&str, &str); 5] = [
     ("ml", "millilitre milliliter"),
 ];
 
-/// Returns the spelling of `unit` by which two units are compared.
-pub(super) fn normalize_unit(unit: &str) -> String {
-    let unit = unit.trim_end_matches('.').to_lowercase();
-    let is_sibilant = |stem: &&str| stem.ends_with(['x', 'h', 's']);
-    let singular = unit.strip_suffix("es").filter(is_sibilant).or(unit.strip_suffix('s')).unwrap_or(&unit);
-    let metric_unit = METRIC_SPELLINGS.iter().find(|(_, spellings)| is_among(singular, spellings));
-    metric_unit.map_or(singular, |(symbol, _)| symbol).to_owned()
+/// Units and multiples that a catalog may lack. Such a word raises a question or an error, and never permits anything.
+const OTHER_UNITS: &str = "tons dozens hundreds thousand thousands 000s million millions bags sacks cartons boxes cases \
+                           crates tins cans jerrycans drums barrels bales pallets packs packets gallons lbs";
+
+/// Returns the symbol of `unit` if it is metric.
+fn find_metric_symbol(unit: &str) -> Option<&'static str> {
+    let is_match = |(symbol, names): &&(&str, &str)| names.split(' ').chain([*symbol]).any(|it| is_form_of(unit, it));
+    METRIC_SPELLINGS.iter().find(is_match).map(|(symbol, _)| *symbol)
+}
+
+/// Returns whether `unit` is `name` or its plural.
+fn is_form_of(unit: &str, name: &str) -> bool {
+    let parts = unit.trim_end_matches('.').split_at_checked(name.len());
+    parts.is_some_and(|(stem, suffix)| {
+        stem.eq_ignore_ascii_case(name)
+            && (suffix.is_empty() || is_among(suffix, "s") || is_among(suffix, "es") && name.len() > 2)
+    })
+}
+
+pub(super) fn is_same_unit(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|unit| find_metric_symbol(unit).unwrap_or(unit.trim_end_matches('.')));
+    is_form_of(left, right) || is_form_of(right, left)
 }
 
 /// Returns whether `text` is a metric unit, or a unit of an item in `catalog`.
 pub(super) fn is_unit(text: &str, catalog: Option<&Catalog>) -> bool {
-    let unit = normalize_unit(text);
     let items = catalog.into_iter().flat_map(|catalog| &catalog.items);
-    METRIC_SPELLINGS.iter().any(|(symbol, _)| *symbol == unit)
-        || items.flat_map(|item| item.packs.keys().chain([&item.unit])).any(|name| name.eq_ignore_ascii_case(&unit))
+    find_metric_symbol(text).is_some()
+        || (items.flat_map(|item| item.packs.keys().chain([&item.unit])))
+            .any(|name| is_form_of(text, name) || is_form_of(name, text))
+}
+
+/// As [`is_unit`], but also true for a common unit that `catalog` lacks.
+pub(super) fn may_be_unit(text: &str, catalog: Option<&Catalog>) -> bool {
+    is_foreign_unit(text) || is_unit(text, catalog)
+}
+
+pub(super) fn is_foreign_unit(word: &str) -> bool {
+    is_among(word, OTHER_UNITS)
 }
 
 /// Returns whether a quantity of `item` can be written in `unit`.
@@ -37,12 +61,12 @@ pub(super) fn is_item_unit(unit: &str, item: &Item) -> bool {
 }
 
 pub(super) fn is_base_unit(unit: &str, item: &Item) -> bool {
-    normalize_unit(unit) == normalize_unit(&item.unit)
+    is_same_unit(unit, &item.unit)
 }
 
 /// Returns whether people write `item` in a larger unit than its base unit, which makes a bare number doubtful.
 pub(super) fn has_small_base_unit(item: &Item) -> bool {
-    is_among(&normalize_unit(&item.unit), "mg g ml")
+    ["mg", "g", "ml"].iter().any(|unit| is_same_unit(unit, &item.unit))
 }
 
 /// Returns whether `text` is a dash, which stands for no goods.
@@ -75,6 +99,6 @@ pub(super) fn build_quantity(number: &str, unit: Option<&str>, item: Option<&Ite
         return Err(format!("expected a number and at most one word for its unit, not {unit:?}"));
     }
     let is_item_unit = item.is_some_and(|item| Quantity::Text(format!("0 {unit}")).to_base_units(item).is_ok());
-    let unit = if !is_item_unit && is_unit(unit, None) { normalize_unit(unit) } else { unit.to_ascii_lowercase() };
+    let unit = find_metric_symbol(unit).filter(|_| !is_item_unit).unwrap_or(unit).to_ascii_lowercase();
     Ok(Quantity::Text(format!("{number} {unit}")))
 }

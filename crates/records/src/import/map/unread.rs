@@ -1,21 +1,22 @@
-//! Lists the columns and the text outside the table that are not read. Their meaning is never guessed: the user is asked.
+//! Accounts for the cells that are not read. Their meaning is never guessed: the user is asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Item, LotCode};
 
 use super::{
-    columns::{Column, is_harmless},
-    header::{Header, HeaderCell, Layout, Role, find_labelled_value},
+    columns::Column,
+    header::{Header, HeaderCell, Layout, Role, find_labelled_value, iter_labelled_values},
     identity::ImportedEntry,
-    table::Table,
-    units::{is_base_unit, is_item_unit, is_unit},
+    table::{Table, is_void_status},
+    titles::has_figure,
+    units::{is_base_unit, is_foreign_unit, is_item_unit, is_unit},
 };
 use crate::import::{
     messages::Messages,
     read::{
-        date::parse_date,
+        date::{may_have_date, parse_date},
         row::Row,
         words::{has_waybill, hash_bytes, is_among, normalize_key, split_words},
     },
@@ -23,9 +24,10 @@ use crate::import::{
 
 const SAMPLE_COUNT: usize = 3;
 const MAX_SAMPLE_LENGTH: usize = 60;
-/// Units and multiples that a catalog may lack.
-const OTHER_UNITS: &str = "tons dozens hundreds thousand thousands 000s million millions bags sacks cartons boxes cases \
-                           crates tins cans jerrycans drums barrels bales pallets packs packets gallons lbs";
+/// A column that is filled throughout, with at least this many values and few repetitions, holds names or the like.
+const MIN_FREE_VALUE_COUNT: usize = 5;
+/// The most values of a column that a question lists, and that a node remembers of one file.
+const MAX_VALUE_COUNT: usize = 100;
 /// A larger number, as in `Depot 2027`, is no index.
 const MAX_DEPOT_INDEX: NodeIndex = 1000;
 /// The most words of a depot's name.
@@ -37,8 +39,10 @@ pub struct UnreadPart {
     /// Identifies the part among the files with the same column names.
     pub(crate) key: String,
     pub(crate) kind: UnreadKind,
-    /// Its name and sample values, or its line and text.
+    /// Its name, or its line and text.
     pub(crate) description: String,
+    /// The key and a sample of each value of a column. Each key is `key` if an answer holds for any value.
+    pub(crate) values: Vec<(String, String)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,36 +59,54 @@ pub(super) fn list_unread_parts(table: &Table, entries: &[ImportedEntry], messag
     let column_hash = header.hash_names();
     let create_part = |kind, name: &str, description| {
         let key = hash_bytes(format!("{column_hash}/{}/{name}", kind == UnreadKind::Text).as_bytes());
-        UnreadPart { key, kind, description }
+        UnreadPart { key, kind, description, values: Vec::new() }
     };
     let (mut parts, mut ignored_names) = (Vec::new(), Vec::new());
-    for (cell_index, cell) in header.cells.iter().enumerate().filter(|(_, cell)| !is_read(cell, header)) {
+    for (cell_index, cell) in header.cells.iter().enumerate() {
         let name =
             if cell.name.is_empty() { format!("{} (unnamed)", cell_index + 1) } else { format!("{:?}", cell.name) };
-        let samples = list_samples(table, cell_index);
-        if !samples.is_empty() && !is_harmless_cell(cell, header) {
+        let (values, is_read) = (list_unread_values(table, cell_index, messages), is_read(cell, header));
+        if !values.is_empty() {
             let kind = if cell.role == Role::Excluded { UnreadKind::ExcludedColumn } else { UnreadKind::Column };
-            parts.push(create_part(
-                kind,
-                &cell_index.to_string(),
-                format!("column {name}, with {}", samples.join(", ")),
-            ));
+            let description = format!("{}column {name}", if is_read { "the unused cells of " } else { "" });
+            let mut part = create_part(kind, &cell_index.to_string(), description);
+            part.values = summarize_values(&part, &values, table.rows.len());
+            parts.push(part);
         }
-        ignored_names.extend((!cell.name.is_empty() || !samples.is_empty()).then_some(name));
+        match is_read {
+            true => ignored_names.extend((!values.is_empty()).then(|| format!("{name} in {} rows", values.len()))),
+            false => ignored_names.extend((!cell.name.is_empty() || !values.is_empty()).then_some(name)),
+        }
     }
     if !ignored_names.is_empty() {
         messages.add_notice(header.line, format!("ignored columns: {}", ignored_names.join(", ")));
     }
-    let reader = TextReader::new(table, entries);
-    for row in table.title_rows.iter().chain(&table.text_rows) {
+    let (reader, mut keys) = (TextReader::new(table, entries), HashSet::new());
+    let is_row_number = |row: &Row| {
+        row.values()
+            .all(|(index, value)| index == 0 && value.parse::<u16>().is_ok() && !is_read(&header.cells[0], header))
+    };
+    let headings = table.title_rows.iter().chain(&table.label_rows).map(|row| (row, true));
+    for (row, is_heading) in headings.chain(table.text_rows.iter().map(|row| (row, reader.is_page_heading(row)))) {
         let text = row.join_values();
         if row.line < header.line && !reader.is_date_title(row) {
             messages.add_notice(row.line, format!("ignored: the title {text:?}"));
         }
-        if let Some(cause) = messages.record_result(row.line, reader.find_meaning(row)).flatten() {
-            let description = format!("the text {} on line {}, which {cause}", format_sample(&text), row.line);
-            parts.push(create_part(UnreadKind::Text, &format!("{cause}/{}", normalize_key(&text)), description));
-        }
+        let (cause, key) = match messages.record_result(row.line, reader.find_meaning(row)).flatten() {
+            _ if !is_heading && has_figure(row, header) => {
+                messages.add_notice(row.line, "ignored: a row that may be a total");
+                ("may be a total, or an entry that lacks a cell".to_owned(), row.format_key())
+            }
+            Some(cause) => (cause, normalize_key(&text)),
+            // The question about its column covers the number of a blank row.
+            None if is_heading || is_row_number(row) => continue,
+            None => ("is no entry".to_owned(), mask_numbers(&text)),
+        };
+        let description = format!("the text {} on line {}, which {cause}", format_sample(&text), row.line);
+        parts.extend(
+            Some(create_part(UnreadKind::Text, &format!("{cause}/{key}"), description))
+                .filter(|it| keys.insert(it.key.clone())),
+        );
     }
     parts
 }
@@ -92,9 +114,10 @@ pub(super) fn list_unread_parts(table: &Table, entries: &[ImportedEntry], messag
 fn is_read(cell: &HeaderCell, header: &Header) -> bool {
     use Column::*;
     match (&cell.role, header.layout) {
+        (Role::Field(Status, _), _) => !header.is_openboxes,
         (Role::Field(Depot, _), Layout::Register) => !header.contains(HomeDepot),
         (Role::Field(column, _), Layout::Register) => {
-            matches!(column, Household | Size | HomeDepot | Status | KoboValidationStatus)
+            matches!(column, Household | Size | HomeDepot | KoboValidationStatus)
         }
         (Role::Field(Item | Quantity | Counted, _), Layout::Tally) => false,
         (Role::Field(column, _), _) => !matches!(column, Size | HomeDepot),
@@ -102,34 +125,52 @@ fn is_read(cell: &HeaderCell, header: &Header) -> bool {
     }
 }
 
-fn is_harmless_cell(cell: &HeaderCell, header: &Header) -> bool {
-    let is_kobo =
-        [Column::KoboId, Column::KoboRootUuid, Column::KoboUuid].iter().any(|&column| header.contains(column));
-    matches!(cell.role, Role::Field(Column::Size | Column::HomeDepot | Column::Id | Column::KoboRootUuid, _))
-        || is_harmless(&cell.name, is_kobo)
-        || header.is_openboxes && normalize_key(&cell.name) == "obqoh"
+/// Returns the values at `cell_index` that are not read. Of a second column for one field, only those that say something else.
+fn list_unread_values<'a>(table: &'a Table, cell_index: usize, messages: &Messages) -> Vec<&'a str> {
+    let (header, cell) = (&table.header, &table.header.cells[cell_index]);
+    let is_read = is_read(cell, header);
+    let repeats_field = |row: &Row, value: &str| {
+        let Role::Superseded(column) = cell.role else { return false };
+        header.get_cell(row, column).is_some_and(|other| match column {
+            _ if other == value => true,
+            Column::Item => {
+                header.options.find_item(value).is_some_and(|it| Some(it) == header.options.find_item(other))
+            }
+            Column::Depot => header.resolve_depot(value).is_ok_and(|depot| Ok(depot) == header.resolve_depot(other)),
+            _ => false,
+        })
+    };
+    let rows = table.rows.iter().chain(&table.cancelled_rows);
+    let rows = rows.filter(|row| !is_read || messages.unread_cells.contains(&(row.line, cell_index)));
+    rows.filter_map(|row| row.get_value(cell_index).filter(|value| !repeats_field(row, value))).collect()
 }
 
-/// Returns the first distinct values of a column. Of a second column for one field, only those that say something else.
-fn list_samples(table: &Table, cell_index: usize) -> Vec<String> {
-    let repeats_field = |row: &Row, value: &str| match table.header.cells[cell_index].role {
-        // A name beside a code.
-        Role::Superseded(column @ (Column::Item | Column::Depot)) => table.header.get_cell(row, column).is_some(),
-        Role::Superseded(column) => table.header.get_cell(row, column) == Some(value),
-        _ => false,
-    };
-    let mut samples = Vec::new();
-    for value in table
-        .rows
-        .iter()
-        .chain(&table.cancelled_rows)
-        .filter_map(|row| row.get_value(cell_index).filter(|value| !repeats_field(row, value)))
-    {
-        if samples.len() < SAMPLE_COUNT && !samples.contains(&value) {
-            samples.push(value);
-        }
+/// Returns [`UnreadPart::values`] for the column `part`, which has `values` in its `row_count` rows.
+fn summarize_values(part: &UnreadPart, values: &[&str], row_count: usize) -> Vec<(String, String)> {
+    let mut forms = HashSet::new();
+    let samples =
+        values.iter().map(|value| (mask_numbers(value), value)).filter(|(form, _)| forms.insert(form.clone()));
+    let samples = Vec::from_iter(samples.take(MAX_VALUE_COUNT + 1));
+    let is_free_text =
+        samples.len() >= MIN_FREE_VALUE_COUNT.max(values.len() / 2) && 10 * values.len() >= 9 * row_count;
+    if is_free_text || samples.len() > MAX_VALUE_COUNT || part.kind == UnreadKind::ExcludedColumn {
+        return samples.iter().take(SAMPLE_COUNT).map(|(_, value)| (part.key.clone(), format_sample(value))).collect();
     }
-    samples.into_iter().map(format_sample).collect()
+    let hash_form = |form| hash_bytes(format!("{}/{form}", part.key).as_bytes());
+    samples.iter().map(|(form, value)| (hash_form(form), format_sample(value))).collect()
+}
+
+/// Returns what `text` shares with the texts that differ only in letter case, or in words with a digit. Zero differs from
+/// other numbers, because it says that there is no damage or shortage.
+fn mask_numbers(text: &str) -> String {
+    let mask_word = |word: &str| match word.contains(|character: char| character.is_ascii_digit()) {
+        true if word.chars().all(|character| "0.,".contains(character)) => "0".to_owned(),
+        true => "1".to_owned(),
+        false => word.to_lowercase(),
+    };
+    let mut words = Vec::from_iter(text.split_whitespace().map(mask_word));
+    words.dedup();
+    words.join(" ")
 }
 
 fn format_sample(text: &str) -> String {
@@ -154,7 +195,7 @@ struct TextReader<'a> {
 impl<'a> TextReader<'a> {
     fn new(table: &'a Table, entries: &[ImportedEntry]) -> Self {
         let header = &table.header;
-        let has_text = !table.title_rows.is_empty() || !table.text_rows.is_empty();
+        let has_text = [&table.title_rows, &table.text_rows, &table.label_rows].iter().any(|rows| !rows.is_empty());
         let figure_indexes = header.list_figure_indexes();
         let cells =
             table.rows.iter().filter(|_| has_text).flat_map(|row| figure_indexes.iter().map(move |&it| (row, it)));
@@ -187,6 +228,14 @@ impl<'a> TextReader<'a> {
             && title.is_some_and(|(line, _)| line == row.line)
     }
 
+    /// Returns whether `row` under the header repeats a title, or has only labels that [`Self::find_meaning`] checks.
+    fn is_page_heading(&self, row: &Row) -> bool {
+        let labels = iter_labelled_values(std::slice::from_ref(row));
+        let label_count = labels.filter(|it| matches!(it.0, Column::Date | Column::Depot)).count();
+        self.table.title_rows.iter().any(|title| title.join_values() == row.join_values())
+            || row.values().count() <= 2 && label_count > 0
+    }
+
     /// Returns what the text in `row` may say about the rows. Fails if its label contradicts them.
     fn find_meaning(&self, row: &Row) -> Result<Option<String>, String> {
         let Table { header, title_rows, rows, .. } = self.table;
@@ -212,13 +261,32 @@ impl<'a> TextReader<'a> {
         }
         let has_date = text.contains(char::is_numeric) && text.parse::<u16>().is_err();
         let may_be_date = own_depot.is_some() && (self.has_undated_row || starts_section && date.is_none());
+        // The title that gives the rows their date may be the wrong one.
+        let may_be_other_date = self.has_common_date && header.options.date.is_none() && row.line < header.line && {
+            let dates = iter_labelled_values(std::slice::from_ref(row)).filter(|it| it.0 == Column::Date);
+            may_have_date(&dates.fold(text.clone(), |text, (.., date)| text.replace(date, "")))
+        };
+        let unread_label = iter_labelled_values(std::slice::from_ref(row)).find(|&(column, _, value)| match column {
+            Column::Date | Column::Id | Column::Bin => false,
+            Column::Depot => own_depot.is_some() && self.lacks_depots && header.resolve_depot(value).is_err(),
+            Column::Lot => self.lacks_lots,
+            Column::Unit => !self.unitless_items.is_empty(),
+            _ => !header.contains(column) && !text.starts_with('#'),
+        });
+        let words = split_words(&text);
+        let void_word =
+            words.iter().cloned().chain(words.windows(2).map(|it| it.concat())).find(|it| is_void_status(it));
         Ok((self.find_unit(&text).map(|unit| format!("names the unit {unit}")))
             .or_else(|| (self.lacks_lots && names_lot(&text, header)).then(|| "may name a lot".to_owned()))
             .or_else(|| {
                 let depot = find_other_depot(&text, header, own_depot.filter(|_| self.lacks_depots)?)?;
                 Some(format!("names depot {depot}"))
             })
-            .or_else(|| (may_be_date && has_date).then(|| "may have the date of the rows".to_owned())))
+            .or_else(|| {
+                (may_be_date && has_date || may_be_other_date).then(|| "may have the date of the rows".to_owned())
+            })
+            .or_else(|| unread_label.map(|(column, ..)| format!("may give the rows their {column}")))
+            .or_else(|| void_word.map(|_| "may cancel the rows".to_owned())))
     }
 
     /// Returns a unit in `text` that contradicts reading a bare number as base units.
@@ -227,7 +295,7 @@ impl<'a> TextReader<'a> {
         let is_other_unit = |pair: &&[String]| {
             let (is_labelled, word) = (is_among(&pair[0], "in unit units uom"), &pair[1]);
             let is_any_unit =
-                is_among(word, OTHER_UNITS) || is_labelled && is_unit(word, self.table.header.options.catalog.as_ref());
+                is_foreign_unit(word) || is_labelled && is_unit(word, self.table.header.options.catalog.as_ref());
             // An initial and `Mt Kenya` name no unit.
             let is_symbol = word.len() <= 2 && word != "kg";
             (self.unitless_items.values())

@@ -1,28 +1,36 @@
 //! Refuses the new rows that the comparison cannot vouch for.
 
-use slotledger_ledger::{Catalog, EntryKind};
+use rustc_hash::FxHashSet;
+use slotledger_ledger::{EntryKind, LotCode};
 
 use super::{
     claims::{Claims, RowLine},
     history::BookedLine,
+    planner::PlanInput,
 };
-use crate::import::{
-    answers::{Answers, MatchingRows},
-    map::options::DepotState,
-    messages::Messages,
-};
+use crate::import::{answers::MatchingRows, map::options::DepotState, messages::Messages};
 
 /// Adds an error for each such row among the open ones of `claims`.
 pub(super) fn check_new_rows(
     claims: &Claims,
-    depot: &DepotState,
-    catalog: &Catalog,
-    answers: &Answers,
+    PlanInput { file, depot, catalog, answers, .. }: PlanInput,
     messages: &mut Messages,
 ) {
     let lines = &claims.history.lines;
     let counts =
         Vec::from_iter(lines.iter().filter(|booked| booked.is_standing() && booked.line.kind == EntryKind::Count));
+    let is_counted =
+        |goods: &&(String, LotCode)| file.counted_lots.contains(&(goods.0.to_ascii_lowercase(), goods.1.clone()));
+    let omitted_lots = Vec::from_iter(depot.lots.iter().filter(|goods| !is_counted(goods)));
+    let moved_lines = claims.rows.iter().filter(|row| !row.entry.is_count()).map(|row| &row.line);
+    let known_lots =
+        lines.iter().filter(|it| it.is_standing()).map(|it| &it.line).chain(moved_lines).filter_map(|it| it.lot);
+    let known_lots = FxHashSet::from_iter(known_lots.chain(depot.lots.iter().map(|(_, lot)| lot)));
+    // A spreadsheet rewrites a code that looks like a date or a number, and the count would add its goods again.
+    let find_omitted_lot = |row: &RowLine| {
+        row.line.lot.filter(|lot| row.entry.is_count() && !known_lots.contains(lot))?;
+        omitted_lots.iter().find(|(item, _)| item.eq_ignore_ascii_case(row.line.item)).map(|(_, lot)| lot)
+    };
     for row in claims.rows.iter().filter(|row| row.is_open()) {
         let is_declared_new = answers.new_lines.contains(&row.entry.line);
         let may_be_booked = !is_declared_new && answers.matching_rows != Some(MatchingRows::Book);
@@ -40,6 +48,12 @@ pub(super) fn check_new_rows(
                 "the count sets the whole stock, but lacks a bin of {}; put all bins in one file, with 0 for an empty one, or \
                  pass --new-lines {} if it covers all goods",
                 other.submission.describe(catalog),
+                row.entry.line
+            )
+        } else if let Some(lot) = find_omitted_lot(row).filter(|_| !is_declared_new) {
+            format!(
+                "the depot does not hold this lot, and no row has its lot {lot}, whose code a spreadsheet may have changed; \
+                 correct the code, or pass --new-lines {} if it is another lot",
                 row.entry.line
             )
         } else {

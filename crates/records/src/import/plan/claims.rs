@@ -33,13 +33,18 @@ impl RowLine<'_> {
         self.booked_index.is_none() && !self.is_changed
     }
 
-    /// Returns whether the row has the content of `booked`, and may have its date.
+    /// Returns whether the row has the content of `booked`, and may have its date and its time.
     pub fn is_equal(&self, booked: &BookedLine) -> bool {
-        booked.iter_forms().any(|form| {
-            self.line.has_same_fields(form)
-                && self.line.quantity == form.quantity
-                && self.may_have_date(form.date, booked)
-        })
+        // Release 0.4.0 recorded only the time of an entry's first row.
+        let times = self.entry.time.map(|time| time..=self.entry.end_time.unwrap_or(time));
+        let has_time =
+            times.zip(booked.source.and_then(|it| it.time)).is_none_or(|(times, time)| times.contains(&time));
+        has_time
+            && booked.iter_forms().any(|form| {
+                self.line.has_same_fields(form)
+                    && self.line.quantity == form.quantity
+                    && self.may_have_date(form.date, booked)
+            })
     }
 
     pub fn may_have_date(&self, booked_date: Option<Date>, booked: &BookedLine) -> bool {

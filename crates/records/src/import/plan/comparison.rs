@@ -197,7 +197,7 @@ pub(super) fn find_matching_lines(claims: &mut Claims, scope: &Scope, depot: &De
     }
 }
 
-/// Pairs the open rows with the standing lines in `scope` from which they differ in one respect.
+/// Pairs the open rows with the standing lines of their sheets from which they differ in one respect.
 pub(super) fn find_changed_lines(claims: &mut Claims, scope: &Scope, answers: &Answers) {
     const FIELD_COUNT: usize = 5;
     let create_key = |line: &Line, masked_index: usize, has_date: bool| {
@@ -224,10 +224,14 @@ pub(super) fn find_changed_lines(claims: &mut Claims, scope: &Scope, answers: &A
             },
             |booked| {
                 let is_comparable = has_date || booked.line.date.is_none() || !scope.file.has_date_column;
-                (booked.is_standing() && is_comparable && scope.contains(booked))
+                (booked.is_standing() && is_comparable && (scope.contains(booked) || scope.is_in_sheets(booked)))
                     .then(|| create_key(&booked.line, masked_index, has_date))
             },
-            |row, booked| !row.has_id() || is_same_row(row, booked),
+            |row, booked| {
+                // The row of a kept entry may return corrected, but its event preceded that entry.
+                let may_be_row = scope.contains(booked) || row.line.date.is_none_or(|it| it <= booked.submission.date);
+                may_be_row && (!row.has_id() || is_same_row(row, booked))
+            },
         );
         row_indexes.into_iter().for_each(|index| claims.rows[index].is_changed = true);
     }

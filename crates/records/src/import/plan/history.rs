@@ -85,6 +85,9 @@ impl<'a> History<'a> {
         let is_correction = |submission: &Submission| submission.source.as_ref().is_some_and(|it| it.is_correction);
         let corrections = submissions.iter().filter(|it| is_correction(it) && it.state == SubmissionState::Accepted);
         let corrected_sequences = FxHashSet::from_iter(corrections.map(|it| it.request.target_sequence));
+        let standing_entries = submissions.iter().zip(0..).filter(|(it, _)| it.state == SubmissionState::Accepted);
+        let last_count_indexes: FxHashMap<_, usize> =
+            standing_entries.filter_map(|(it, index)| Some((it.get_stocktake_key()?, index))).collect();
         let mut history =
             Self { submissions, notes, lines: Vec::new(), line_ranges: Vec::new(), sheets: FxHashMap::default() };
         for (entry_index, submission) in submissions.iter().enumerate() {
@@ -92,6 +95,7 @@ impl<'a> History<'a> {
             let is_omitted = submission.state == SubmissionState::Unknown
                 || !IMPORTABLE_KINDS.contains(&submission.request.kind)
                 || is_correction(submission)
+                || submission.get_stocktake_key().is_some_and(|key| last_count_indexes.get(key) > Some(&entry_index))
                 || corrected_sequences.contains(&submission.sequence);
             if !is_omitted {
                 history.append_lines(entry_index);

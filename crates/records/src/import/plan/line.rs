@@ -69,7 +69,10 @@ impl<'a> Line<'a> {
             && is_kept(row.waybill, entry.waybill)
             && is_kept(row.counterparty, entry.counterparty)
             && is_kept(row.reason_code, entry.reason_code)
-            && is_kept(row.reference.as_ref(), entry.reference.as_ref())
+            // Release 0.4.0 and earlier ones imported no receipt's reference or supplier.
+            && (self.kind == EntryKind::Receive && entry.reference.is_none()
+                || is_kept(row.reference.as_ref(), entry.reference.as_ref()))
+            && (entry.supplier.is_none() || is_kept(row.supplier.as_ref(), entry.supplier.as_ref()))
             && row.loss_reason == entry.loss_reason
             && (entry.book_quantity.is_none() || is_kept(row.book_quantity.as_ref(), entry.book_quantity.as_ref()))
     }

@@ -11,12 +11,12 @@ use super::{
     history::{BookedLine, History},
     note::{EntryKey, ImportNote, Link},
     questions::{
-        ask_about_changed_rows, ask_about_matching_rows, ask_about_unmatched_entries, describe_entries, describe_pairs,
-        list_unmatched_lines,
+        ask_about_changed_rows, ask_about_matching_rows, ask_about_recounts, ask_about_unmatched_entries,
+        describe_entries, describe_pairs, list_unmatched_lines,
     },
     sheets::{Scope, ask_for_source},
     steps::{Step, extract_line},
-    submission::{Submission, SubmissionState},
+    submission::{Submission, SubmissionState, get_stocktake_key},
 };
 use crate::import::{
     answers::{Answers, ChangedRows, MatchingRows, SourceRule, UnmatchedEntries, join_questions},
@@ -147,7 +147,10 @@ pub fn plan_import(input: PlanInput) -> Plan {
     plan.note = ImportNote { source: scope.create_file_source(), source_by, ..ImportNote::default() };
     settle_unmatched_entries(&claims, &scope, input, &mut plan);
     settle_changed_rows(&mut claims, &scope, input, &mut plan);
-    check_new_rows(&claims, depot, catalog, answers, &mut plan.messages);
+    check_new_rows(&claims, input, &mut plan.messages);
+    if plan.question.is_none() && plan.messages.errors.is_empty() && answers.is_newer_count != Some(true) {
+        plan.question = ask_about_recounts(&claims, &scope, input);
+    }
     plan.steps = scope.create_row_steps(&Vec::from_iter(claims.rows.iter().filter(|row| row.is_open())));
     insert_reversals(&mut plan, &scope, input.submissions);
     record_pairs(&claims, &scope, input, &mut plan);
@@ -192,8 +195,14 @@ fn settle_changed_rows(claims: &mut Claims, scope: &Scope, input: PlanInput, pla
             let pairs = claims.iter_pairs().filter(|(row, booked)| {
                 booked.is_standing() && (row.is_changed || changed_ids.contains(&row.entry.id))
             });
-            let entry_indexes =
-                BTreeSet::from_iter(pairs.map(|(_, booked)| booked).chain(removed_lines).map(|it| it.entry_index));
+            // A count replaces one with its cut-off, even if later documents have made that irreversible.
+            let (recounts, pairs): (Vec<_>, Vec<_>) = pairs.partition(|(row, booked)| {
+                let key = get_stocktake_key(&row.entry.id, row.line.request);
+                key.is_some() && key == booked.submission.get_stocktake_key()
+            });
+            let recounted_indexes = Vec::from_iter(recounts.iter().filter_map(|(row, _)| row.booked_index));
+            let lines = pairs.into_iter().map(|(_, booked)| booked).chain(removed_lines);
+            let entry_indexes = BTreeSet::from_iter(lines.map(|it| it.entry_index));
             for &entry_index in &entry_indexes {
                 let History { submissions, lines, line_ranges, .. } = &claims.history;
                 let is_foreign = |index: usize| !claims.is_claimed[index] && !scope.contains(&lines[index]);
@@ -217,6 +226,7 @@ fn settle_changed_rows(claims: &mut Claims, scope: &Scope, input: PlanInput, pla
             for &entry_index in &entry_indexes {
                 claims.is_claimed[claims.history.line_ranges[entry_index].clone()].fill(true);
             }
+            recounted_indexes.into_iter().for_each(|index| claims.is_claimed[index] = true);
             plan.reversed_indexes = entry_indexes.into_iter().collect();
         }
         Some(ChangedRows::Skip) => {

@@ -1,12 +1,14 @@
 //! The questions about rows that may be booked already, and about entries that have lost their row.
 
-use rustc_hash::FxHashSet;
-use slotledger_ledger::{Catalog, EntryKind, Question};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde_json::json;
+use slotledger_ledger::{Answer, Catalog, EntryKind, Question};
 
 use super::{
     claims::{Claims, RowLine},
     history::BookedLine,
     note::ImportNote,
+    planner::PlanInput,
     sheets::Scope,
     submission::describe_request,
 };
@@ -55,7 +57,7 @@ pub(super) fn ask_about_changed_rows(descriptions: &[String], has_used_id: bool)
     };
     let text = format!(
         "The file differs from what is booked:{}\nWhich is right? {advice} If only some of the entries are wrong, reverse those \
-         first.",
+         first. A count sets the whole stock, so put all its bins in one file.",
         format_list(descriptions.iter().cloned())
     );
     let answers = [
@@ -95,4 +97,34 @@ pub(super) fn ask_about_unmatched_entries(descriptions: &[String]) -> Question {
         ("Yes: import nothing, so that I can reverse it first", ""),
     ];
     create_question("unmatched_entries", text, &answers)
+}
+
+/// Returns the question about the new counts whose goods another sheet has counted on that date, unless bins tell them apart.
+pub(super) fn ask_about_recounts(
+    claims: &Claims,
+    scope: &Scope,
+    PlanInput { catalog, depot, .. }: PlanInput,
+) -> Option<Question> {
+    let counts = claims.history.lines.iter().filter(|it| it.is_standing() && it.line.kind == EntryKind::Count);
+    let last_counts: FxHashMap<_, _> = counts.map(|booked| ((booked.line.subject, booked.line.lot), booked)).collect();
+    let describe_recount = |row: &RowLine| {
+        let booked = last_counts.get(&(row.line.subject, row.line.lot))?;
+        let has_bins = !row.entry.bins.is_empty() && booked.source.is_some_and(|source| !source.bins.is_empty());
+        let is_of_date = booked.list_dates().any(|date| date == row.line.date.unwrap_or(depot.date));
+        (is_of_date && !has_bins && booked.source.is_some() && !scope.contains(booked)).then(|| {
+            let count = describe_request(&row.entry.request, catalog);
+            format!("line {} ({count}), and {}", row.entry.line, booked.submission.describe(catalog))
+        })
+    };
+    let descriptions = Vec::from_iter(claims.rows.iter().filter(|row| row.is_open()).filter_map(describe_recount));
+    let text = format!(
+        "These goods have another count of the same date:{}\nA count sets the whole stock. Is this a newer count of all of \
+         it?",
+        format_list(descriptions.iter().cloned())
+    );
+    let answers = [
+        Answer::new("Yes, it replaces the other count", json!({"is_newer_count": true})),
+        Answer::new("No, it is older or of another bin: import nothing, so that I can add up the bins", json!({})),
+    ];
+    (!descriptions.is_empty()).then(|| Question::new("newer_count", text, answers))
 }

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashSet;
 use serde_json::json;
-use slotledger_ledger::{Answer, Catalog, EntryKind, Question};
+use slotledger_ledger::{Answer, Catalog, Question};
 
 use super::{claims::Claims, history::BookedLine, source::SourceName};
 use crate::import::{
     answers::{Answers, SourceRule},
-    map::identity::FileIdentity,
+    map::identity::{FileIdentity, has_separate_lines},
 };
 
 /// The most earlier sources that the question offers.
@@ -91,8 +91,8 @@ impl<'a> Scope<'a> {
 
     /// Returns whether the file has the row of one of the ids of `booked`, even a cancelled or an empty one.
     pub fn has_id(&self, booked: &BookedLine) -> bool {
-        // The cells of a tally row and the lines of a confirmation have the row's id, followed by their item.
-        let has_suffix = self.file.is_tally || booked.line.kind == EntryKind::Confirm;
+        // The cells of a tally row and the lines of one document have the row's id, followed by their item.
+        let has_suffix = self.file.is_tally || has_separate_lines(booked.line.kind);
         let ids = booked.ids.iter().filter(|_| !self.file.row_ids.is_empty());
         let mut row_ids = ids.flat_map(|id| {
             let end = has_suffix.then(|| id.rfind(&format!("/{}", booked.line.item))).flatten();

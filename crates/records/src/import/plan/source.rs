@@ -43,6 +43,9 @@ pub struct RowSource {
     pub(crate) date: Option<Date>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) time: Option<TimeOfDay>,
+    /// The time of the entry's last row, if that is later than `time`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) end_time: Option<TimeOfDay>,
     /// The hashes of the bins in which a count found goods.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) bins: Vec<u16>,

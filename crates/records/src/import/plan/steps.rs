@@ -73,6 +73,7 @@ impl Scope<'_> {
             uuid: entry.identity.uuid_hash.clone(),
             date: entry.date,
             time: entry.time,
+            end_time: entry.end_time,
             bins: stocked_bins.take(MAX_SOURCE_BIN_COUNT).collect(),
             is_derived: entry.identity.is_derived(),
             ..self.create_file_source()

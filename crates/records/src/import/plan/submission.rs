@@ -3,6 +3,7 @@
 use slotledger_ledger::{Catalog, Date, EntryKind, EntryRequest, OccurredOn};
 
 use super::source::RowSource;
+use crate::import::map::identity::STOCKTAKE_ID_PREFIX;
 
 /// The progress of a [`Submission`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +68,11 @@ impl Submission {
         get_request_date(&self.request).or(self.source.as_ref().and_then(|it| it.date))
     }
 
+    /// Returns [`get_stocktake_key`] for the row that booked the entry.
+    pub(crate) fn get_stocktake_key(&self) -> Option<&str> {
+        get_stocktake_key(self.source.as_ref()?.id.as_ref().unwrap_or(&self.id), &self.request)
+    }
+
     /// Returns whether the event took place when the entry was submitted.
     pub(crate) fn is_live(&self) -> bool {
         let is_scan = matches!(self.request.kind, EntryKind::Issue | EntryKind::Basket) && self.source.is_none();
@@ -83,6 +89,11 @@ impl Submission {
             describe_request(&self.request, catalog)
         )
     }
+}
+
+/// Returns the row's `id` if it is that of a count on a stocktake sheet, and so names its cut-off and its goods.
+pub(super) fn get_stocktake_key<'a>(id: &'a str, request: &EntryRequest) -> Option<&'a str> {
+    (request.kind == EntryKind::Count && id.starts_with(STOCKTAKE_ID_PREFIX)).then_some(id)
 }
 
 pub(super) fn get_request_date(request: &EntryRequest) -> Option<Date> {

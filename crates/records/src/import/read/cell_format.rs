@@ -2,6 +2,8 @@
 
 use calamine::{Data, DataRef};
 
+use super::row::CellDisplay;
+
 /// The serial numbers of the dates that a spreadsheet can show, up to the year 9999.
 const DATE_SERIALS: std::ops::Range<f64> = 0.0..2_958_466.0;
 
@@ -9,6 +11,8 @@ const DATE_SERIALS: std::ops::Range<f64> = 0.0..2_958_466.0;
 pub(crate) enum CellFormat {
     /// Such as `mmm-yy`. A spreadsheet stores a typed `07/2027` as the first day of that month.
     Month,
+    /// Such as `d-mmm`. A spreadsheet stores a typed `12/29` as a day of the present year.
+    Yearless,
     /// Such as `0.00E+00`. A spreadsheet stores a typed `21E03` as 21000.
     Exponent,
     /// Such as `00000` or `"SV-"0000`.
@@ -37,7 +41,10 @@ impl CellFormat {
         let (tokens, has_condition) = split_first_section(format_code);
         let has_symbol = |symbols: &str| symbols.chars().any(|symbol| tokens.contains(&Token::Symbol(symbol)));
         if has_symbol("ydh") {
-            return (has_symbol("m") && !has_symbol("dh")).then_some(Self::Month);
+            return match has_symbol("d") {
+                true => (!has_symbol("y")).then_some(Self::Yearless),
+                false => (has_symbol("m") && !has_symbol("h")).then_some(Self::Month),
+            };
         }
         if let Some(index) = tokens.iter().position(|&token| token == Token::Symbol('@')) {
             return Some(Self::Text(join_literals(&tokens[..index]), join_literals(&tokens[index..])))
@@ -68,9 +75,13 @@ impl CellFormat {
         }
     }
 
-    /// Returns whether a spreadsheet may have made `value` and this format from a typed code.
-    pub fn may_be_converted_code(&self, value: &DataRef) -> bool {
-        matches!((self, value), (Self::Month, DataRef::DateTime(_)) | (Self::Exponent, DataRef::Float(_)))
+    /// Returns how `value` in this format may differ from what was typed.
+    pub fn find_conversion(&self, value: &DataRef) -> Option<CellDisplay> {
+        match (self, value) {
+            (Self::Month, DataRef::DateTime(_)) | (Self::Exponent, DataRef::Float(_)) => Some(CellDisplay::Converted),
+            (Self::Yearless, DataRef::DateTime(_)) => Some(CellDisplay::Yearless),
+            _ => None,
+        }
     }
 
     /// Returns `None` if the text that the worksheet shows is not known.

@@ -6,6 +6,7 @@ use slotledger_ledger::Date;
 use super::words::normalize_key;
 
 const MINUTES_PER_DAY: i32 = 24 * 60;
+const SHORT_YEAR_ERROR: &str = "expected a date with a four-digit year; if the last two digits are the year, pass --date-order day-first or month-first";
 
 /// The minutes since midnight in the valley. A time without an offset is taken as written, as its date is.
 pub(crate) type TimeOfDay = u16;
@@ -38,6 +39,15 @@ pub(crate) fn parse_date(text: &str, date_order: Option<DateOrder>) -> Result<Da
                 build_date(year, second, first).filter(|_| date_order != Some(DateOrder::MonthFirst)),
                 build_date(year, first, second).filter(|_| date_order != Some(DateOrder::DayFirst)),
             )
+        }
+        [first, second, year] if is_short_year(year) => {
+            let full_text = format!("{first} {second} 20{year}");
+            return match date_order {
+                Some(_) => parse_date(&full_text, date_order),
+                None => Err(parse_date(&full_text, Some(DateOrder::DayFirst))
+                    .or(parse_date(&full_text, None))
+                    .map_or_else(|_| invalid_date(), |_| SHORT_YEAR_ERROR.to_owned())),
+            };
         }
         _ => (None, None),
     };
@@ -133,6 +143,10 @@ fn parse_offset_minutes(text: &str) -> Option<i32> {
 pub(crate) fn parse_expiry(text: &str, date_order: Option<DateOrder>) -> Result<Date, String> {
     let first_day = match split_parts(text)[..] {
         [year, month] | [month, year] if is_year(year) => build_naive_date(year, month, "1"),
+        [month, year] if is_short_year(year) && month.parse::<Month>().is_ok() => {
+            date_order.ok_or(SHORT_YEAR_ERROR)?;
+            build_naive_date(&format!("20{year}"), month, "1")
+        }
         _ => None,
     };
     let last_day = first_day.and_then(|day| convert_date(day.checked_add_months(Months::new(1))?.pred_opt()?));
@@ -152,6 +166,30 @@ fn split_parts(text: &str) -> Vec<&str> {
 
 fn is_year(part: &str) -> bool {
     part.len() == 4 && part.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn is_short_year(part: &str) -> bool {
+    part.len() == 2 && part.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// Returns whether `text` is what a spreadsheet saves for a typed code that it took for a date, such as `Nov-26`.
+pub(crate) fn is_converted_code(text: &str) -> bool {
+    let is_month = |part: &str| part.len() == 3 && part.ends_with(char::is_lowercase) && part.parse::<Month>().is_ok();
+    let is_number = |part: &str| part.len() <= 2 && part.parse::<u8>().is_ok();
+    matches!(split_parts(text)[..], [left, right] if is_month(left) && is_number(right) || is_number(left) && is_month(right))
+}
+
+/// Returns whether `text` has two numbers, or a number and a month's name, or eight digits in a row.
+pub(crate) fn may_have_date(text: &str) -> bool {
+    let numbers = Vec::from_iter(text.split(|character: char| !character.is_ascii_digit()).filter(|it| !it.is_empty()));
+    let has_month = text.split(|character: char| !character.is_alphabetic()).any(|word| word.parse::<Month>().is_ok());
+    numbers.len() > 1 || numbers.first().is_some_and(|number| number.len() == 8 || has_month && !is_year(number))
+}
+
+/// Returns whether `text` has a time of day, even an ambiguous one. A spreadsheet gives a bare date `00:00:00`.
+pub(crate) fn has_time(text: &str) -> bool {
+    let is_midnight = |(time_text, _): (&str, _)| time_text.chars().all(|character| "0:.Z".contains(character));
+    text.contains(':') && !split_time(text).is_some_and(is_midnight)
 }
 
 fn build_date(year: &str, month: &str, day: &str) -> Option<Date> {

@@ -26,6 +26,8 @@ pub(crate) enum CellDisplay {
     UnsupportedFormat,
     /// The cell is a month or has an exponent, which a spreadsheet also makes of a typed code.
     Converted,
+    /// The cell is a date whose year is not shown, and so may not have been typed.
+    Yearless,
     Uncalculated,
     /// The cell, or a part of its text, is in strikethrough.
     Struck,
@@ -99,10 +101,11 @@ pub(crate) fn is_formula_error(cell: &str) -> bool {
     }
 }
 
-/// Removes padding, and the quotes that the parser keeps when padding precedes them.
+/// Removes padding, the quotes that the parser keeps when padding precedes them, and the apostrophe that marks text.
 fn trim_cell(cell: &str) -> &str {
     let trimmed =
         cell.trim_matches(|character: char| character.is_whitespace() || "\u{feff}\u{200b}".contains(character));
     let unquoted = trimmed.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
-    unquoted.filter(|_| cell.starts_with(char::is_whitespace)).map_or(trimmed, str::trim)
+    let text = unquoted.filter(|_| cell.starts_with(char::is_whitespace)).map_or(trimmed, str::trim);
+    text.strip_prefix('\'').filter(|rest| !rest.is_empty() && !rest.ends_with('\'')).unwrap_or(text)
 }

@@ -24,6 +24,14 @@ pub(crate) fn normalize_key(text: &str) -> String {
     text.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
+/// As [`normalize_key`], unless `text` has a symbol, which may negate or doubt its words as in `✗ done` and `issue?`.
+pub(crate) fn normalize_keyword(text: &str) -> Option<String> {
+    let text = convert_fullwidth(text);
+    let is_plain =
+        |character: char| character.is_alphanumeric() || character.is_whitespace() || "-_.".contains(character);
+    (text.starts_with(char::is_alphanumeric) && text.chars().all(is_plain)).then(|| normalize_key(&text))
+}
+
 /// Replaces the fullwidth forms that an East Asian input method types, such as `１２` and `（ｋｇ）`, by ASCII.
 pub(crate) fn convert_fullwidth(text: &str) -> Cow<'_, str> {
     const FULLWIDTH_OFFSET: u32 = '！' as u32 - '!' as u32;
@@ -50,7 +58,7 @@ pub fn parse_kind(text: &str) -> Result<EntryKind, String> {
 }
 
 pub(crate) fn parse_keyword<T: Copy + ToString>(text: &str, keywords: &[T]) -> Result<T, String> {
-    let key = normalize_key(&convert_fullwidth(text));
+    let key = normalize_keyword(text).unwrap_or_default();
     keywords
         .iter()
         .copied()

@@ -63,7 +63,7 @@ pub(crate) fn read_rows(bytes: &[u8], messages: &mut Messages) -> Result<Vec<Row
             (DataRef::Empty, _) => continue,
             (value, None) => (format_value(value), None),
             (value, Some(format)) => match format.apply_to(value) {
-                Some(text) => (text, format.may_be_converted_code(value).then_some(CellDisplay::Converted)),
+                Some(text) => (text, format.find_conversion(value)),
                 None => (format_value(value), Some(CellDisplay::UnsupportedFormat)),
             },
         };

@@ -32,11 +32,15 @@ pub struct StatedRequest {
     pub(super) request: EntryRequest,
     /// The cut-off of a count is the last of these.
     last_entries: Vec<EntryReference>,
-    /// The entries that precede a count, or the counts that follow a movement if it `is_counted`.
+    /// The entries that precede a count, or the counts that follow a movement.
     pub(super) counted_entries: Vec<EntryReference>,
     uncounted_entries: Vec<EntryReference>,
+    /// The counts that follow a movement if the user says that it `is_counted`.
+    pub(super) doubtful_counts: Vec<EntryReference>,
     /// Whether the user must say on which side of this count an entry is, or this movement of the last count.
     pub(super) is_unordered: bool,
+    /// Whether a count lies between the rows of this movement.
+    pub(super) is_split: bool,
     /// The committed entries whose side of this count the user must say.
     pub(super) unordered_sequences: Vec<u64>,
 }
@@ -87,6 +91,8 @@ struct Event<'a> {
     /// The last date on which it may have taken place.
     last_date: Date,
     time: Option<TimeOfDay>,
+    /// The time of the entry's last row, if that is later than `time`.
+    end_time: Option<TimeOfDay>,
     /// Its line, if the file has it.
     row_line: Option<u64>,
     is_live: bool,
@@ -105,8 +111,10 @@ pub(super) struct Timeline<'a> {
     submissions_by_sequence: FxHashMap<u64, &'a Submission>,
     /// For each entry that a new row may replace, the sequence numbers from it to its reversal.
     corrections: Vec<Range<u64>>,
-    /// Whether the file's dates never decrease, so that its lines order the rows of one date.
+    /// Whether the file's dates and times never decrease, so that its lines order the rows of one date.
     is_chronological: bool,
+    /// By its first line, the lines of each entry of several rows of which `--counted-lines` names only some.
+    split_entries: FxHashMap<u64, Vec<u64>>,
     today: Date,
     answers: &'a Answers,
 }
@@ -128,7 +136,14 @@ impl<'a> Timeline<'a> {
             count_indexes: Vec::new(),
             last_sequence: submissions.iter().filter_map(|submission| submission.sequence).max(),
             submissions_by_sequence: submissions.iter().filter_map(|it| Some((it.sequence?, it))).collect(),
-            is_chronological: entries.iter().filter_map(|entry| entry.date).is_sorted(),
+            is_chronological: entries.iter().filter_map(|entry| entry.date).is_sorted()
+                && entries.iter().filter_map(|entry| Some((entry.date, entry.time?))).is_sorted(),
+            split_entries: (entries.iter().filter(|entry| !entry.later_lines.is_empty()))
+                .map(|entry| (entry.line, [&[entry.line], &entry.later_lines[..]].concat()))
+                .filter(|(_, lines)| {
+                    !lines.iter().map(|it| answers.counted_lines.contains(it)).is_sorted_by(|left, right| left == right)
+                })
+                .collect(),
             today: depot.date,
             answers,
         };
@@ -151,6 +166,7 @@ impl<'a> Timeline<'a> {
                         .map_or(EntryReference::Id(submission.id.clone()), EntryReference::Sequence),
                     last_date: line.date.unwrap_or(submission.date),
                     time: source_time.or(submission.submitted_minutes.filter(|_| is_timed)),
+                    end_time: submission.source.as_ref().and_then(|it| it.end_time),
                     row_line: row.map(|row| row.line),
                     is_live,
                     is_correction: submission.source.as_ref().is_some_and(|source| source.is_correction),
@@ -191,6 +207,7 @@ impl<'a> Timeline<'a> {
                 entry: EntryReference::Id(step.id.clone()),
                 last_date: line.date.unwrap_or(self.today),
                 time: step.source.time,
+                end_time: step.source.end_time,
                 row_line: step.line,
                 is_live: false,
                 is_correction: step.source.is_correction,
@@ -201,7 +218,9 @@ impl<'a> Timeline<'a> {
             last_entries: Vec::new(),
             counted_entries: Vec::new(),
             uncounted_entries: Vec::new(),
+            doubtful_counts: Vec::new(),
             is_unordered: false,
+            is_split: false,
             unordered_sequences: Vec::new(),
         };
         match step.request.kind {
@@ -211,10 +230,10 @@ impl<'a> Timeline<'a> {
                 // A row is never "now".
                 let occurred_on = step.get_date().map_or(OccurredOn::Unknown, OccurredOn::Date);
                 stated.request.occurred_on = (kind != EntryKind::LateIssue).then_some(occurred_on);
-                stated.request.is_counted = self.order_movement(&events);
+                self.order_movement(&events, &mut stated);
                 // The node applies `is_counted` only to the goods that it doubts itself, if there are any.
-                stated.counted_entries = events.iter().flat_map(|event| self.iter_doubtful_counts(event)).collect();
-                stated.is_unordered = stated.request.is_counted.is_none() && !stated.counted_entries.is_empty();
+                stated.doubtful_counts = events.iter().flat_map(|event| self.iter_doubtful_counts(event)).collect();
+                stated.is_unordered = stated.request.is_counted.is_none() && !stated.doubtful_counts.is_empty();
             }
         }
         events.into_iter().for_each(|event| self.append_event(event));
@@ -225,6 +244,9 @@ impl<'a> Timeline<'a> {
     fn is_before(&self, event: &Event, count: &Event) -> Option<bool> {
         let times =
             event.time.zip(count.time).filter(|(left, right)| left != right && event.line.date == count.line.date);
+        if overlaps(event, count) {
+            return None;
+        }
         let lines = event.row_line.zip(count.row_line).filter(|_| self.is_chronological);
         event
             .is_correction
@@ -233,14 +255,43 @@ impl<'a> Timeline<'a> {
             .or(lines.map(|(left, right)| left < right))
     }
 
-    /// Returns whether the lines of a movement precede the last counts of their goods, if that is known and alike for all.
-    fn order_movement(&self, lines: &[Event]) -> Option<bool> {
+    /// States whether the `lines` of a movement precede the last counts of their goods, as far as that is known.
+    fn order_movement(&self, lines: &[Event], stated: &mut StatedRequest) {
         let pairs = lines.iter().flat_map(|event| self.iter_last_counts(event).map(move |count| (event, count)));
-        let mut answers = pairs
-            .filter(|(event, count)| !has_other_date(event, count))
-            .map(|(event, count)| self.is_before(event, count));
-        let first_answer = answers.next()?;
-        first_answer.filter(|_| answers.all(|answer| answer == first_answer))
+        let is_named = |event: &Event, count: &Event| {
+            let is_pair = |&(line, sequence): &(u64, u64)| {
+                event.row_line == Some(line) && count.entry == EntryReference::Sequence(sequence)
+            };
+            self.answers.counted_by.iter().any(is_pair)
+        };
+        let get_row_answer = |event: &Event| {
+            let line = self.split_entries.get(&event.row_line?)?.get(event.line.index)?;
+            Some(self.answers.counted_lines.contains(line) || self.answers.is_counted == Some(true))
+        };
+        let sides =
+            Vec::from_iter(pairs.filter(|(event, count)| !has_other_date(event, count)).map(|(event, count)| {
+                (
+                    count,
+                    is_named(event, count).then_some(true).or(self.is_before(event, count)).or(get_row_answer(event)),
+                )
+            }));
+        let spans_count = |event: &Event| {
+            let mut counts = self.iter_last_counts(event);
+            event.end_time.is_some() && counts.any(|count| count.end_time.is_none() && overlaps(event, count))
+        };
+        stated.is_split = lines.iter().any(spans_count)
+            || sides.iter().any(|(count, side)| sides.iter().any(|it| it.0.entry == count.entry && it.1 != *side));
+        if sides.is_sorted_by(|left, right| left.1 == right.1) {
+            stated.request.is_counted = sides.first().and_then(|(_, is_before)| *is_before);
+            return;
+        }
+        for (count, is_before) in sides {
+            match is_before {
+                Some(true) => stated.counted_entries.push(count.entry.clone()),
+                Some(false) => stated.uncounted_entries.push(count.entry.clone()),
+                None => {}
+            }
+        }
     }
 
     /// Iterates over the last count of each lot that `event` may move.
@@ -329,6 +380,15 @@ impl<'a> Timeline<'a> {
             }
         }
     }
+}
+
+/// Returns whether `event` or `count` has rows of several times, and the other took place between them.
+fn overlaps(event: &Event, count: &Event) -> bool {
+    let starts_within = |inner: &Event, outer: &Event| {
+        let times = outer.time.zip(outer.end_time).zip(inner.time);
+        times.is_some_and(|((start, end), time)| (start..=end).contains(&time))
+    };
+    event.line.date == count.line.date && (starts_within(event, count) || starts_within(count, event))
 }
 
 fn has_other_date(event: &Event, count: &Event) -> bool {

@@ -18,7 +18,8 @@ const MAX_LISTED_ENTRY_COUNT: usize = 1500;
 /// The most entries that a question names for one count.
 const MAX_NAMED_ENTRY_COUNT: usize = 10;
 const ORDER_TEXT: &str = "Did the last count include the goods of these rows? If it included only some, answer no, and name \
-                          those with --counted-lines LINE,LINE.";
+                          those with --counted-lines LINE,LINE. If only some counts included a row, answer no, and name each \
+                          such count with --counted-by LINE=NUMBER.";
 
 /// What the node would do with an entry after the earlier ones of its series.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,9 +60,18 @@ pub fn prepare_series<E>(
             _ if stated.is_unordered => stated.request.is_counted = get_row_answer(step, answers),
             _ => {}
         }
-        stated
-            .counted_entries
-            .retain(|_| step.request.kind == EntryKind::Count || stated.request.is_counted == Some(true));
+        if stated.request.is_counted == Some(true) {
+            stated.counted_entries.append(&mut stated.doubtful_counts);
+        }
+    }
+    let mut messages = Messages::default();
+    for (step, _) in steps.iter().zip(&requests).filter(|(_, stated)| stated.is_split) {
+        let message =
+            "a count lies between the rows of this entry; give those on each side an id or a waybill of their own";
+        messages.add_error(step.line.unwrap_or(1), message);
+    }
+    if !messages.errors.is_empty() {
+        return Ok(Series { requests, question: None, messages });
     }
     // Each pass adds an answer to a request, and a request has room for few.
     let predictions = loop {
@@ -76,7 +86,6 @@ pub fn prepare_series<E>(
             break predictions;
         }
     };
-    let mut messages = Messages::default();
     let (mut questions, mut rejections, mut unordered_counts) = (Vec::new(), Vec::new(), Vec::new());
     for ((step, stated), prediction) in steps.iter().zip(&requests).zip(predictions) {
         let mut add_error = |cause: String| match step.line {
@@ -185,7 +194,12 @@ fn merge_questions(questions: &[(&Step, Question)]) -> Option<Question> {
     let (_, first) = questions.first()?;
     let Some((field, introduction)) = get_field(first) else { return Some(first.clone()) };
     let questions = questions.iter().filter(|(_, question)| get_field(question) == get_field(first));
-    let texts = Vec::from_iter(questions.map(|(step, question)| format!("{}: {}", step.describe(), question.text)));
+    let texts = Vec::from_iter(questions.map(|(step, question)| match &question.count_sequences[..] {
+        sequences @ [_, _, ..] => {
+            format!("{}: {} The counts' numbers are {sequences:?}.", step.describe(), question.text)
+        }
+        _ => format!("{}: {}", step.describe(), question.text),
+    }));
     let text = format!("{introduction}{}", format_list(texts.into_iter()));
     let answers = [("Yes", true), ("No", false)];
     Some(Question::new(&first.code, text, answers.map(|(label, value)| Answer::new(label, json!({field: value})))))

@@ -3,7 +3,7 @@
 //! | Movement | Date |
 //! |---|---|
 //! | Its entry has `occurred_on`, `issued_on` or `counted_on` | That date |
-//! | It reverses such an entry | The same date, or that of a later count that saw the goods before they went back |
+//! | It reverses an entry | That entry's date, or that of a later count that saw the goods before they went back |
 //! | It has no date, and the last count already reflects it | That count's date |
 //! | It has no date, and a count that was booked later includes it | At most that count's `counted_on` |
 //! | It is a transfer without a date | At most the date on which its first goods arrived or came back |
@@ -52,6 +52,22 @@ pub(super) struct Count {
     pub sequence: u64,
     time: MovementTime,
     reversal_time: Option<EntryTime>,
+    denies_unbooked_documents: bool,
+}
+
+/// An entry that was reversed.
+struct Target {
+    /// By its stated date, or else by its booking.
+    time: MovementTime,
+    has_stated_date: bool,
+    /// The goods that an earlier count had already reflected.
+    reclassified_goods: Vec<(ItemIndex, Option<LotCode>)>,
+}
+
+impl Target {
+    fn is_reclassified(&self, movement: &Movement) -> bool {
+        self.reclassified_goods.iter().any(|(item, lot)| (*item, lot) == (movement.item, &movement.lot))
+    }
 }
 
 /// Dates the movements of some segments.
@@ -59,8 +75,8 @@ pub(super) struct MovementDates {
     first_month: Month,
     /// For each segment, its last height and its corrected date.
     booking_dates: Vec<(u64, Date)>,
-    /// The dates that the targets of reversals state.
-    target_dates: HashMap<EntryKey, Date>,
+    /// The targets of reversals.
+    targets: HashMap<EntryKey, Target>,
     /// By depot, item and lot, the counts in ledger order. It has only the items whose movements depend on a count.
     counts: FxHashMap<(NodeIndex, ItemIndex, Option<LotCode>), Vec<Count>>,
     /// The latest time at which a movement can have happened, by the dates of later entries.
@@ -91,26 +107,28 @@ impl MovementDates {
             Some(&|_, movements| movements.iter().any(is_dependent)),
             |entry, dependents| {
                 for movement in entry.movements.iter().filter(|movement| is_dependent(movement)) {
-                    let is_reclassified = is_reclassification(entry, movement);
-                    if is_reclassified || entry.get_target_key().is_some() {
-                        dependents.push(((movement.depot, movement.item), is_reclassified, entry.get_target_key()));
+                    if is_reclassification(entry, movement) || entry.get_target_key().is_some() {
+                        dependents.push(((movement.depot, movement.item), entry.get_target_key()));
                     }
                 }
             },
         )?;
-        let targets = scanner.find_entries(dependents.iter().filter_map(|it| it.2), |it| it.get_stated_date())?;
         let last_heights = scanner.archive.segments().iter().map(|segment| segment.get_last_height());
         let mut dates = Self {
             first_month: scanner.archive.genesis().parameters().start_date.into(),
             booking_dates: last_heights.zip(list_corrected_dates(scanner.archive)?).collect(),
-            target_dates: targets.into_iter().filter_map(|(key, date)| Some((key, date?))).collect(),
+            targets: HashMap::new(),
             counts: FxHashMap::default(),
             bounds: FxHashMap::default(),
         };
-        let needs_counts = |&&(_, is_reclassified, target): &&(_, bool, Option<EntryKey>)| {
-            is_reclassified || target.is_some_and(|key| dates.target_dates.contains_key(&key))
-        };
-        let items = FxHashSet::from_iter(dependents.iter().filter(needs_counts).map(|it| it.0));
+        dates.targets = scanner.find_entries(dependents.iter().filter_map(|it| it.1), |entry| Target {
+            time: dates.get_stated_time(entry),
+            has_stated_date: entry.get_stated_date().is_some(),
+            reclassified_goods: (entry.movements.iter().filter(|it| is_reclassification(entry, it)))
+                .map(|it| (it.item, it.lot.clone()))
+                .collect(),
+        })?;
+        let items = FxHashSet::from_iter(dependents.iter().map(|it| it.0));
         if !items.is_empty() {
             dates.read_counts(scanner, segment_indexes.end, &items)?;
         }
@@ -126,10 +144,29 @@ impl MovementDates {
         }
     }
 
-    /// Returns the bound of `movement` if `entry` states no date, and was booked on a later date than that bound.
+    /// Returns the bound of `movement` if `entry` states no date, and was booked on a later date than that bound. A reversal
+    /// has the bound of its target.
     fn find_bound(&self, entry: &CommittedEntry, movement: &Movement) -> Option<MovementTime> {
-        let bound = *self.bounds.get(&get_movement_key(entry, movement))?;
-        (self.find_stated_date(entry).is_none() && bound.date < self.get_booking_time(entry).date).then_some(bound)
+        let (key, time) = (get_movement_key(entry, movement), self.get_stated_time(entry));
+        let bound = match self.find_target(entry) {
+            None => self.bounds.get(&key).copied().filter(|_| entry.get_stated_date().is_none()),
+            Some(target) if target.has_stated_date => None,
+            Some(target) => {
+                let mut counts = self.iter_counts(entry, movement).filter(|_| target.is_reclassified(movement));
+                let count = counts.rfind(|count| count.time.entry_time < target.time.entry_time);
+                let bound = self.bounds.get(&(target.time.entry_time, key.1, key.2));
+                bound
+                    .into_iter()
+                    .chain(count.map(|count| &count.time))
+                    .min()
+                    .map(|it| MovementTime { date: it.date, ..time })
+            }
+        };
+        bound.filter(|bound| bound.date < time.date)
+    }
+
+    fn find_target(&self, entry: &CommittedEntry) -> Option<&Target> {
+        self.targets.get(&entry.get_target_key()?)
     }
 
     /// Returns the corrected date of the segment with `index`.
@@ -154,15 +191,20 @@ impl MovementDates {
             } else if matches!(entry.entry, Entry::Count(_)) {
                 records.extend(entry.movements.iter().find(|it| is_count(it)).map(|it| {
                     let goods = (it.depot, it.item, it.lot.clone());
-                    ((entry.depot, (entry.get_sequence)()), self.get_stated_time(entry), Some(goods))
+                    (
+                        (entry.depot, (entry.get_sequence)()),
+                        self.get_stated_time(entry),
+                        Some((goods, entry.to_encoded().denies_unbooked_documents())),
+                    )
                 }));
             }
         })?;
         let reversals = records.iter().filter(|record| record.2.is_none());
         let reversal_times = FxHashMap::from_iter(reversals.map(|(key, time, _)| (*key, time.entry_time)));
         for (key, time, goods) in records {
-            let count = Count { sequence: key.1, time, reversal_time: reversal_times.get(&key).copied() };
-            if let Some(goods) = goods {
+            if let Some((goods, denies_unbooked_documents)) = goods {
+                let reversal_time = reversal_times.get(&key).copied();
+                let count = Count { sequence: key.1, time, reversal_time, denies_unbooked_documents };
                 self.counts.entry(goods).or_default().push(count);
             }
         }
@@ -184,9 +226,9 @@ impl MovementDates {
         }
     }
 
-    /// Returns the date that `entry`, or the entry that it reverses, states.
+    /// Returns the date that `entry` states, or that of the entry that it reverses.
     fn find_stated_date(&self, entry: &CommittedEntry) -> Option<Date> {
-        entry.get_target_key().map_or_else(|| entry.get_stated_date(), |key| self.target_dates.get(&key).copied())
+        self.find_target(entry).map_or_else(|| entry.get_stated_date(), |target| Some(target.time.date))
     }
 
     /// Returns the time of `entry` by its stated date, or else by its booking.
@@ -218,11 +260,18 @@ impl MovementDates {
     /// date, only the last count is known to follow it.
     pub fn find_corrected_count(&self, entry: &CommittedEntry, movement: &Movement) -> Option<&Count> {
         let counts = || self.iter_counts(entry, movement);
-        let date = self.find_stated_date(entry).or_else(|| Some(self.find_bound(entry, movement)?.date));
+        let date = self.find_bound(entry, movement).map(|bound| bound.date).or(self.find_stated_date(entry));
+        // Of the counts of that date, one that found every document booked precedes a document that was booked after it.
+        let may_follow = |count: &Count| match self.find_target(entry) {
+            Some(target) => target.time.entry_time < count.time.entry_time || target.is_reclassified(movement),
+            None => !count.denies_unbooked_documents,
+        };
         let next_count = match self.find_reversed_count(entry, movement) {
             Some(reversed_count) => counts().find(|count| count.sequence > reversed_count.sequence),
             None => date.and_then(|date| {
-                counts().rfind(|count| count.time.date == date).or_else(|| counts().find(|it| it.time.date > date))
+                counts()
+                    .rfind(|count| count.time.date == date && may_follow(count))
+                    .or_else(|| counts().find(|it| it.time.date > date))
             }),
         };
         next_count.or_else(|| counts().next_back())

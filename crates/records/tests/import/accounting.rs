@@ -1,0 +1,304 @@
+//! Each cell of a file is read, or the user is told about it before anything is booked.
+
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+use slotledger_records::import::{Answers, Column, DateOrder, ImportOptions, check_unread_parts, parse_file};
+
+use crate::{
+    assert_asked, assert_entries, assert_not_asked, assert_refused, create_catalog_options, format_entries,
+    node::{Node, Stop},
+};
+
+const BOOKED: &str = "--has-unbooked-documents false";
+const LAYOUTS: [&str; 6] = [
+    "date,time,kind,item,quantity,unit,lot,expiry,from,to,waybill,supplier,reference,counted,status,Name,Size,Driver\n\
+     2027-02-09,,receive,rice,20,kg,,,,,,,,,done,,,\n\
+     2027-02-09,,write_off,diesel,30,l,,,,,,,,,done,,,",
+    "Date,Card,Rice (kg),Oil (l),Status,Name,Signature,Household size,Quantity\n\
+     2027-02-09,101,25,1,,,,,\n\
+     2027-02-09,102,25,2,,,,,",
+    "item,Item name,counted,quantity,lot,Date received,supplier,Price\nrice,,900,,,,,\ndiesel,,0,,,,,",
+    "household,size,status,Name,Village,date,kind\n101,4,,,,,\n102,6,,,,,",
+    "today;kind;item;qty;_id;_submission_time;_validation_status;_status;_notes;_tags;username\n\
+     2027-02-09;receive;rice;5;1;;;;;;\n\
+     2027-02-09;receive;rice;6;2;;;;;;",
+    "Product code,Product name,Lot number,Status,OB QOH,Physical QOH,Comment\nrice,,,,,5,\ndiesel,,,,,6,",
+];
+
+fn create_unknown_value(random: &mut ChaCha8Rng) -> String {
+    let mut create_word = || String::from_iter((0..7).map(|_| random.random_range('a'..='z')));
+    let (word, other_word) = (create_word(), create_word());
+    let values =
+        [word.clone(), format!("{word} {other_word}"), format!("{word}é?"), "✗".into(), "❌".into(), "未".into()];
+    values.choose(random).unwrap().clone()
+}
+
+/// Returns whether an import of `file` stops and names `value`, or has it in an entry.
+fn is_accounted_for(file: &str, value: &str, line: usize, options: &ImportOptions) -> bool {
+    let parsed = parse_file(file.as_bytes(), options).unwrap();
+    let question = check_unread_parts(&parsed.unread_parts, &[], &Answers::default()).err();
+    parsed.messages.errors.iter().any(|error| error.line == line as u64)
+        || question.is_some_and(|question| question.text.contains(value))
+        || json!(parsed.content).to_string().to_lowercase().contains(value)
+}
+
+#[test]
+fn no_unknown_value_in_a_column_a_row_or_a_title_is_dropped_without_a_word() {
+    for (seed, layout) in (0..20).flat_map(|seed| LAYOUTS.map(|layout| (seed, layout))) {
+        let options = ImportOptions { is_register: layout.starts_with("household"), ..create_catalog_options() };
+        let (random, delimiter) = (&mut ChaCha8Rng::seed_from_u64(seed), if layout.contains(';') { ";" } else { "," });
+        let table = Vec::from_iter(layout.lines().map(|line| Vec::from_iter(line.split(delimiter).map(str::to_owned))));
+        let join_rows = |rows: &[Vec<String>]| Vec::from_iter(rows.iter().map(|row| row.join(delimiter))).join("\n");
+        let clean_file = parse_file(layout.as_bytes(), &options).unwrap();
+        assert_eq!((&clean_file.messages.errors, &clean_file.unread_parts), (&vec![], &vec![]), "{layout}");
+        for column_index in 0..table[0].len() {
+            let (value, row_index) = (create_unknown_value(random), random.random_range(1..table.len()));
+            let (mut replaced_rows, mut extended_rows, mut inserted_rows) =
+                (table.clone(), table.clone(), table.clone());
+            replaced_rows[row_index][column_index] = value.clone();
+            extended_rows[row_index][column_index] += &format!(" {value}");
+            inserted_rows.insert(row_index, vec![String::new(); table[0].len()]);
+            inserted_rows[row_index][column_index] = value.clone();
+            for file in [replaced_rows, extended_rows, inserted_rows].map(|rows| join_rows(&rows)) {
+                assert!(is_accounted_for(&file, &value, row_index + 1, &options), "seed {seed}, {value}:\n{file}");
+            }
+            // A title that labels a column's field stops the import, and any other is at least printed.
+            let title = format!("{}: {value}", table[0][column_index]);
+            let file = format!("{title}\n{layout}");
+            let notices = parse_file(file.as_bytes(), &options).unwrap().messages.notices;
+            assert!(notices.iter().any(|notice| notice.message.contains(&title)), "seed {seed}:\n{file}");
+            let file = format!("{layout}\n# {value}");
+            assert!(is_accounted_for(&file, &value, table.len() + 1, &options), "seed {seed}:\n{file}");
+        }
+    }
+}
+
+#[test]
+fn a_title_that_labels_a_field_or_cancels_the_rows_is_asked_about() {
+    for title in ["Unit: Säcke", "Status:,offen", "Kind: issue", "Warehouse: North", "DRAFT", "Not approved"] {
+        assert_asked(format!("{title}\ndate,item,counted\n2027-02-10,rice,40\n"), "on line 1");
+    }
+}
+
+#[test]
+fn an_answer_covers_the_shown_values_of_remarks_and_any_value_of_names() {
+    let create_file = |round: usize, remark: &str| {
+        let names = ["Amina", "Bao", "Chidi", "Dara", "Eve"].iter().zip(0..).map(|(name, index)| {
+            let remark = if index == 0 { remark } else { "" };
+            format!("{round}-{index},receive,rice,4,{name}{},{round}{index},{remark}\n", "x".repeat(round))
+        });
+        format!("id,kind,item,qty,Driver,Truck,Remarks\n{}", String::from_iter(names))
+    };
+    let mut node = Node::new();
+    node.import_file(&create_file(1, "wet"), "--ignore-other-columns").unwrap();
+    node.import_file(&create_file(2, "Wet"), "").unwrap();
+    node.assert_asked(&create_file(3, "never arrived"), "", "unread_parts", "\"Remarks\", with \"never arrived\"");
+    node.import_file(&create_file(3, "torn"), "--ignore-column Remarks").unwrap();
+    node.import_file(&create_file(4, "late"), "").unwrap();
+    assert_eq!(node.get_change("rice"), 80);
+}
+
+#[test]
+fn a_total_is_told_by_its_figures_whatever_its_label() {
+    let create_file = |count: u32, last_row: &str| {
+        let rows = String::from_iter((101..).take(count as usize).map(|card| format!(",{card},25\n")));
+        format!("Name,Card,Rice (kg)\n{rows}{last_row}\n")
+    };
+    assert_refused(create_file(40, ",40,1000"), 42, "sums other rows");
+    assert_refused(create_file(6, ",999,150"), 8, "sums other rows");
+    assert_refused(create_file(3, "Persons,14,75"), 5, "sums other rows");
+    assert_refused("Date,Name,Card,Rice (kg)\n2027-02-09,,1,25\n2027-02-09,,2,25\n2027-02-09,C,,50\n", 4, "");
+    assert_refused("Name,Card,Rice (kg)\n1,2,3\n,17,25\n", 2, "numbers the columns");
+    assert_asked(create_file(2, "Family C,,50"), "may be a total, or an entry");
+    assert_asked(create_file(2, ",,50\n,103,25"), "may be a total, or an entry");
+    assert_asked(create_file(2, "Total,,75"), "may be a total, or an entry");
+    for last_row in ["Total,,50", ",,50", ",103,50"] {
+        assert_not_asked(create_file(2, last_row));
+    }
+    assert_eq!(format_entries(create_file(2, ",103,50"), &create_catalog_options()).len(), 3);
+    let options = ImportOptions { has_sections: true, ..create_catalog_options() };
+    assert_eq!(format_entries(create_file(6, ",999,150"), &options).len(), 7);
+}
+
+#[test]
+fn two_dated_titles_must_agree() {
+    let create_file = |date| format!("Date of issue:,{date}\nDate counted:,2027-02-09\nItem,Counted\ndiesel,17000\n");
+    assert_refused(create_file("2027-02-05"), 2, "may be \"2027-02-05\" or \"2027-02-09\"");
+    assert_entries(create_file("9 Feb 2027"), &["count diesel 17000"]);
+}
+
+#[test]
+fn the_plural_of_any_pack_is_a_unit() {
+    for (pack, name) in [("case", "Cases"), ("dose", "Doses"), ("box", "Boxes"), ("glass", "Glasses")] {
+        let mut options = create_catalog_options();
+        options.catalog.as_mut().unwrap().items[0].packs.insert(pack.to_owned(), 12);
+        options.column_overrides = vec![(name.to_owned(), Some(Column::Quantity))];
+        assert_eq!(format_entries(format!("kind,item,{name}\nreceive,rice,20\n"), &options), ["receive rice 240"]);
+    }
+    assert_refused("Kind,Item,Number\n#kind,#item,#quantity+sacks\nreceive,rice,20\n", 3, "sacks");
+}
+
+#[test]
+fn a_year_of_two_digits_needs_the_date_order() {
+    let file = "date,kind,item,qty,lot,expiry\n10-Jan-27,receive,amoxicillin,5,A1,Jul-28\n";
+    assert_refused(file, 2, "--date-order");
+    let options = ImportOptions { date_order: Some(DateOrder::DayFirst), ..create_catalog_options() };
+    assert_eq!(format_entries(file, &options), ["receive amoxicillin 5 expires_on=2028-07-31 lot=A1"]);
+    assert_eq!(
+        crate::parse_entries(file.replace("10-Jan-27", "09/02/27"), &options)[0].date,
+        "2027-02-09".parse().ok()
+    );
+}
+
+#[test]
+fn the_rows_of_one_document_share_its_id() {
+    let mut node = Node::new();
+    let file = "id,kind,item,qty,card,supplier,reference\nV1,issue,rice,25,17,,\nV1,issue,kerosene,2,17,,\n\
+                G1,receive,rice,40,,WFP,DN-1\nG1,receive,diesel,9,,WFP,DN-1\n";
+    assert_eq!(node.import_file(file, "").unwrap().steps.len(), 3);
+    assert_eq!(["rice", "kerosene", "diesel"].map(|item| node.get_change(item)), [15, -2, 9]);
+    let receipt = &node.submissions[2].request;
+    assert_eq!((receipt.supplier.as_deref(), receipt.reference.as_deref()), (Some("WFP"), Some("DN-1")));
+    node.assert_booked(file, "", &[]);
+}
+
+#[test]
+fn a_count_of_a_lot_whose_code_a_spreadsheet_has_changed_is_refused() {
+    for (lot, saved_lot) in
+        [("2026-11", "Nov-26"), ("2026-11", "NOV.26"), ("10/26", "10/01/2026"), ("1.10.2", "01.10.02")]
+    {
+        let mut node = Node::new();
+        node.type_entry(
+            json!({"kind": "receive", "item": "amoxicillin", "quantity": 500, "lot": lot, "expires_on": "2031-01-31"}),
+        );
+        let create_file = |lot| format!("item,lot,expiry,counted,after_sequence\namoxicillin,{lot},2031-01-31,499,0\n");
+        node.assert_refused(&create_file(saved_lot), BOOKED, "a spreadsheet may have");
+        node.import_file(&create_file(&format!("'{lot}")), BOOKED).unwrap();
+        assert_eq!(node.get_change("amoxicillin"), 499);
+    }
+}
+
+fn create_node_with_counts(rice_time: &str, kerosene_time: &str) -> Node {
+    let mut node = Node::new();
+    let file = format!(
+        "date,time,item,counted\n2027-02-09,{rice_time},rice,100000\n2027-02-09,{kerosene_time},kerosene,19990\n"
+    );
+    node.import_file(&file, "--has-unbooked-documents true").unwrap();
+    node.rename_file("issues")
+}
+
+#[test]
+fn each_line_of_a_basket_has_its_own_side_of_a_count() {
+    let tally = "date,time,card,rice,kerosene\n2027-02-09,12:00,17,50,10\n";
+    let basket = "id,date,kind,card,item,qty\nb,2027-02-09,basket,17,rice,50\nb,2027-02-09,basket,17,kerosene,10\n";
+    for (times, file, options) in [
+        (["08:00", "17:00"], tally, ""),
+        (["08:00", ""], tally, "--is-counted true"),
+        (["", ""], tally, "--is-counted false --counted-by 2=1"),
+        (["", ""], basket, "--is-counted false --counted-lines 3"),
+    ] {
+        let mut node = create_node_with_counts(times[0], times[1]);
+        node.import_file(file, options).unwrap();
+        assert_eq!(["rice", "kerosene"].map(|item| node.get_change(item)), [-50, -10], "{times:?} {options}");
+    }
+}
+
+#[test]
+fn an_entry_between_the_times_of_two_bins_is_asked_about() {
+    let mut node =
+        Node::with_file("date,time,kind,item,qty\n2027-02-09,12:00,write_off,diesel,5000\n").rename_file("count");
+    let create_file = |time| {
+        format!("date,time,item,bin,counted\n2027-02-09,{time},diesel,A,10000\n2027-02-09,16:00,diesel,B,5000\n")
+    };
+    node.assert_asked(&create_file("08:00"), BOOKED, "counted_at", "entries 0");
+    for (time, options) in [("08:00", "--counted-at end"), ("15:30", "")] {
+        let mut node = node.clone();
+        node.import_file(&create_file(time), &format!("{BOOKED} {options}")).unwrap();
+        assert_eq!(node.get_change("diesel"), -5000);
+    }
+}
+
+#[test]
+fn a_time_beside_a_count_is_never_dropped() {
+    let create_file = |time| {
+        format!(
+            "id,date,time,kind,item,qty\nR,2027-02-09,{time},receive,diesel,400\nC,2027-02-09,11:00,count,diesel,20000\n"
+        )
+    };
+    for time in ["2:30", "noon", "08:00-12:00"] {
+        assert_refused(create_file(time), 2, "expected one time of day");
+    }
+    let mut node = Node::with_file(&create_file("09:00"));
+    node.assert_asked(&create_file("15:00"), BOOKED, "changed_rows", "line 2");
+    node.import_file(&create_file("15:00"), &format!("{BOOKED} --changed-rows reverse")).unwrap();
+    assert_eq!(node.get_change("diesel"), 400);
+}
+
+#[test]
+fn the_upload_of_a_count_is_not_its_time() {
+    let mut node = Node::new();
+    node.type_entry(json!({"kind": "write_off", "item": "diesel", "quantity": 3000, "occurred_on": "now"}));
+    let file = "item;counted;_id;_submission_time\ndiesel;20000;41;2027-02-10T15:00:00\n";
+    node.assert_asked(file, &format!("{BOOKED} --ignore-other-columns"), "counted_at", "line 2");
+}
+
+#[test]
+fn a_mistyped_stocktake_sheet_is_corrected_after_a_late_document() {
+    let mut node = Node::new();
+    node.type_entry(json!({"kind": "receive", "item": "rice", "quantity": 1}));
+    let create_file = |quantity| format!("date,item,counted,after_sequence\n2027-02-10,diesel,{quantity},0\n");
+    node.import_file(&create_file(700), "--has-unbooked-documents true").unwrap();
+    node.type_entry(json!({"kind": "receive", "item": "diesel", "quantity": 50, "occurred_on": "2027-02-08"}));
+    for quantity in [7000, 700, 7100] {
+        node.assert_asked(&create_file(quantity), BOOKED, "changed_rows", "line 2");
+        node.import_file(&create_file(quantity), &format!("{BOOKED} --changed-rows reverse")).unwrap();
+        assert_eq!(node.get_change("diesel"), quantity - 20_000);
+        node.assert_booked(&create_file(quantity), "", &[]);
+    }
+}
+
+#[test]
+fn a_second_file_with_a_count_of_one_date_may_be_another_bin() {
+    let create_file = |time, quantity| format!("date,time,item,counted\n2027-02-09,{time},diesel,{quantity}\n");
+    let mut node = Node::with_file(&create_file("08:00", 12_000)).rename_file("second bin");
+    let result = node.import_file(&create_file("09:00", 8000), BOOKED);
+    assert!(matches!(&result, Err(Stop::Question(question)) if question.code == "newer_count"), "{result:?}");
+    node.import_file(&create_file("09:00", 8000), &format!("{BOOKED} --is-newer-count true")).unwrap();
+    assert_eq!(node.get_change("diesel"), -12_000);
+}
+
+#[test]
+fn a_default_depot_name_selects_no_index_if_another_depot_has_that_number() {
+    for name in ["Depot No. 2", "Depot-2", "Depot 02", "Camp 2"] {
+        let mut options = create_catalog_options();
+        let catalog = options.catalog.as_mut().unwrap();
+        (catalog.depots[1].name, catalog.depots[2].name) = (name.into(), String::new());
+        let texts = ["Depot 2", name, "2", &catalog.get_depot_name(2), "depot 3"].map(|text| catalog.find_depot(text));
+        assert_eq!(texts, [None, Some(1), Some(2), Some(2), Some(3)], "{name}");
+        let errors = crate::list_errors("kind,item,qty,to\ntransfer,rice,5,Depot 2\n", &options);
+        assert!(errors[0].contains("no depot has this name"), "{errors:?}");
+    }
+}
+
+#[test]
+fn a_pack_overrides_neither_a_metric_unit_nor_another_pack() {
+    let mut options = create_catalog_options();
+    options.catalog.as_mut().unwrap().items[0].packs.extend([("t".to_owned(), 900), ("bags".to_owned(), 50)]);
+    let errors = crate::list_errors("kind,item,qty\nreceive,rice,1 t\n", &options);
+    assert!(errors[0].contains("both a metric unit and a pack"), "{errors:?}");
+    let file = "kind,item,qty\nreceive,rice,1 bag\nreceive,rice,1 bags\n";
+    assert_eq!(format_entries(file, &options), ["receive rice 25", "receive rice 50"]);
+}
+
+#[test]
+fn rows_on_both_sides_of_a_count_do_not_form_one_entry() {
+    let node = Node::with_file("date,time,item,counted\n2027-02-09,12:00,diesel,19000\n").rename_file("loads");
+    let create_file = |time| {
+        format!(
+            "date,time,kind,item,qty,to,waybill\n2027-02-09,{time},transfer,diesel,1000,1,T7\n2027-02-09,16:00,transfer,diesel,3000,1,T7\n"
+        )
+    };
+    node.clone().assert_refused(&create_file("08:00"), "", "a count lies between the rows");
+    assert_eq!(node.clone().import_file(&create_file("15:40"), "").unwrap().steps.len(), 1);
+}
