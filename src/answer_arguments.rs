@@ -23,6 +23,9 @@ pub struct AnswerArguments {
     /// Whether the receiver's last count included the goods that this depot takes back
     #[arg(long, value_name = "true|false", num_args = 0..=1, default_missing_value = "true")]
     is_counted_by_receiver: Option<bool>,
+    /// How many of the splits and merges in question preceded this handover, as the question prints it
+    #[arg(long, value_name = "NUMBER")]
+    earlier_move_count: Option<u8>,
     /// Answer the node's question about today's date, with one of the values that it has offered
     #[arg(long, value_name = "ANSWER")]
     current_date: Option<String>,

@@ -204,7 +204,11 @@ impl Facts {
         }
         let is_count = matches!(entry, Entry::Count(_));
         let has_origin = self.supplier.is_some() || self.reference.is_some();
-        let is_valid = (entry.moves_stock() || *self == Self::default())
+        let is_move = matches!(entry, Entry::Household(_));
+        let is_handover = entry.get_beneficiary().is_some();
+        let is_valid = (entry.moves_stock() || *self == Self { accepted_on: self.accepted_on, ..Self::default() })
+            && (is_handover || is_move || matches!(entry, Entry::Reverse(_)) || self.accepted_on.is_none())
+            && (is_handover || self.earlier_move_count.is_none())
             && (is_count || self.count.is_none())
             && (matches!(entry, Entry::Receive(_)) || !has_origin)
             && self.count.as_ref().is_none_or(CountFacts::is_valid)

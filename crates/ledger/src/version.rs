@@ -11,6 +11,8 @@ pub const RULE_VERSION: u32 = 5;
 pub const FIRST_RULE_VERSION: u32 = 1;
 /// The first rule version whose entries carry stated facts.
 pub const FACTS_RULE_VERSION: u32 = 4;
+/// The first rule version that charges a late or dated issue at its position among its household's moves.
+pub(crate) const HANDOVER_RULE_VERSION: u32 = 5;
 
 pub(crate) const ANNOUNCEMENT_PREFIX: &[u8] = b"rules";
 

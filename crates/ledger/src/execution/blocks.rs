@@ -60,6 +60,7 @@ impl Executor<'_> {
             }
             self.apply_dated_operations();
         }
+        self.release_limit_overdraws();
         self.count_committee_change();
         self.delete_outdated_publications();
         if self.has_announcement || is_committee_changed {

@@ -21,6 +21,9 @@ impl Executor<'_> {
         self.depot = depot;
         self.depot_record = self.transaction.get(depot).unwrap_or_default();
         self.has_failed_authorization = false;
+        if self.has_version_5_rules() {
+            self.record_presence();
+        }
         if !self.has_legacy_rules() {
             let CalendarRecord { reports } = self.transaction.get(()).unwrap_or_default();
             self.reported_date = reports.get(&depot).copied().unwrap_or_default();
@@ -30,6 +33,8 @@ impl Executor<'_> {
     pub fn execute_entry(&mut self, entry: &EncodedEntry) -> Outcome {
         let date = self.globals.date;
         let result = self.run_atomically(|executor| executor.dispatch_entry(entry));
+        // The operations that become due next have waited in no queue.
+        self.document.facts.accepted_on = None;
         self.consume_rejected_nonce();
         if result == Err(Rejection::NothingToWithdraw) {
             self.consume_withdrawal_tag(entry);
@@ -60,6 +65,9 @@ impl Executor<'_> {
             self.record_system_entry(matches!(entry, Entry::Boot(_)));
         }
         let mut facts = encoded_entry.get_facts();
+        if facts.has_extension() && !self.has_version_5_rules() {
+            return Err(Rejection::NewerRulesRequired);
+        }
         let execute_kind = |executor: &mut Self, entry: Entry| entry.execute(executor, submitter_name);
         let Some(tag) = facts.offline_tag else {
             return self.execute_document(Document::new(&entry, facts), |executor| execute_kind(executor, entry));

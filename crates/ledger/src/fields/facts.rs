@@ -8,6 +8,8 @@ use crate::{Date, MAX_STOCK};
 /// The first five bits of the prefix, which are those of tag 14.
 const PREFIX_TAG: u64 = 0b1_1110;
 const PREFIX_TAG_BITS: u32 = 5;
+/// The prefix without any fact, which rule version 4 never writes. The facts of rule version 5 follow it.
+const EXTENSION_BYTE: u8 = 0b1111_0000;
 const SELECTOR_BITS: u32 = 2;
 // Orders of the exponential-Golomb codes.
 const SEQUENCE_ORDER: u32 = 14;
@@ -31,6 +33,11 @@ pub(crate) struct Facts {
     pub reference: Option<String>,
     pub count: Option<CountFacts>,
     pub offline_tag: Option<OfflineTag>,
+    /// From rule version 5, the depot's date when its node accepted a move of persons or its reversal, or a late or dated
+    /// issue that would then have applied.
+    pub accepted_on: Option<Date>,
+    /// From rule version 5, which of the positions that its date permits a late or dated issue has, from 0.
+    pub earlier_move_count: Option<u8>,
 }
 
 /// Whether the last counts already reflect the entry, for the goods whose dates do not decide that.
@@ -95,8 +102,20 @@ impl Answers {
 }
 
 impl Facts {
+    /// Returns whether any fact needs rule version 5.
+    pub(crate) fn has_extension(&self) -> bool {
+        self.accepted_on.is_some() || self.earlier_move_count.is_some()
+    }
+
     /// Returns the prefix, which is empty if nothing is stated.
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        if self.has_extension() {
+            let mut writer = FieldWriter::new();
+            writer.write_option(self.accepted_on, FieldWriter::write_date);
+            writer.write_option(self.earlier_move_count, |writer, count| writer.write_golomb(0, count.into()));
+            let other_facts = Self { accepted_on: None, earlier_move_count: None, ..self.clone() };
+            return [vec![EXTENSION_BYTE], writer.into_bytes(), other_facts.to_bytes()].concat();
+        }
         if *self == Self::default() {
             return Vec::new();
         }
@@ -125,6 +144,15 @@ impl Facts {
 
     /// Splits the prefix, if `bytes` start with one, from the bytes after it. Accepts non-canonical encodings.
     pub(crate) fn split_first(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
+        let Some(bytes) = bytes.strip_prefix(&[EXTENSION_BYTE]) else { return Self::split_unextended(bytes) };
+        let mut reader = FieldReader::new(bytes);
+        let accepted_on = reader.read_option(FieldReader::read_date)?;
+        let earlier_move_count = reader.read_option(|reader| reader.read_golomb(0, "earlier_move_count"))?;
+        let (facts, remainder) = Self::split_unextended(reader.into_remainder())?;
+        Ok((Self { accepted_on, earlier_move_count, ..facts }, remainder))
+    }
+
+    fn split_unextended(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {
         if !starts_with_facts(bytes) {
             return Ok((Self::default(), bytes));
         }

@@ -1,12 +1,13 @@
-//! `issue` and `basket`: goods are handed over now. `rules/offline/issue.rs` books those of the offline counter.
+//! `issue` and `basket`: goods are handed over now. `rules/offline/issue.rs` books those of the offline counter, and
+//! `rules/handovers/dated_issue.rs` those with a date.
 
 use super::{
     Class, Kind, Properties,
     tags::{TAG_INDEXED_ISSUE, TAG_ISSUE, write_tag},
 };
 use crate::{
-    Beneficiary, Card, CardNumber, Catalog, DecodeError, EncodeError, EntryKind, EntryRequest, Line, MAX_BASKET_LINES,
-    MovementKind, REGISTER_INDEX_BASE, Rejection, Remainder, RequestError,
+    Beneficiary, Card, CardNumber, Catalog, Date, DecodeError, EncodeError, EntryKind, EntryRequest, Line,
+    MAX_BASKET_LINES, MovementKind, REGISTER_INDEX_BASE, Rejection, Remainder, RequestError,
     fields::{
         CARD_ORDER, FieldReader, FieldWriter, ITEM_ORDER, SHORT_CARD_BITS, check_card, check_lines, read_lines,
         read_register_index, write_line,
@@ -141,7 +142,14 @@ pub(super) fn read_basket(
 impl Executor<'_> {
     fn execute_issue(&mut self, beneficiary: Beneficiary, lines: &[Line]) -> Result<(), Rejection> {
         let card = self.resolve_beneficiary(beneficiary)?;
-        self.hand_over(card, lines).map_err(|cause| self.add_remainders(cause, card, lines))
+        let result = match self.document.timing.occurred_on.to_date().filter(|_| self.has_version_5_rules()) {
+            // A withdrawn card passes to a new household.
+            Some(date) if card.is_none_or(|card| self.get_withdrawal(card).is_none()) => {
+                self.book_dated_issue(card, lines, date)
+            }
+            _ => self.hand_over(card, lines),
+        };
+        result.map_err(|cause| self.add_remainders(cause, card, lines))
     }
 
     fn hand_over(&mut self, card: Option<CardNumber>, lines: &[Line]) -> Result<(), Rejection> {
@@ -151,7 +159,12 @@ impl Executor<'_> {
             let record = self.get_active_household(card)?;
             self.check_registered(card, record.as_ref())?;
             self.check_same_period(lines)?;
-            self.check_collection(card, record.as_ref().unwrap_or(&Household::create_unregistered(self.depot)), lines)?;
+            self.check_collection(
+                card,
+                record.as_ref().unwrap_or(&Household::create_unregistered(self.depot)),
+                lines,
+                Date::MAX,
+            )?;
             first_card = Some(get_first_card(card, record.as_ref()));
             charges = self.charge_household(card, record, lines, None)?;
         }
@@ -172,7 +185,7 @@ impl Executor<'_> {
     }
 
     /// Rejects an issue of an earlier ration period, which would use up today's allowance.
-    fn check_same_period(&self, lines: &[Line]) -> Result<(), Rejection> {
+    pub fn check_same_period(&self, lines: &[Line]) -> Result<(), Rejection> {
         let Some(date) = self.document.timing.occurred_on.to_date() else { return Ok(()) };
         let is_earlier =
             |line: &&Line| self.get_period(line.item, date) != self.get_period(line.item, self.globals.date);

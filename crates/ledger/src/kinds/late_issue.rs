@@ -6,12 +6,12 @@ use super::{
     tags::{SUBTAG_LATE_ISSUE, write_subtag},
 };
 use crate::{
-    Beneficiary, Catalog, Date, DecodeError, EncodeError, EntryKind, EntryRequest, ItemIndex, Line, MovementKind,
+    Beneficiary, CardNumber, Catalog, Date, DecodeError, EncodeError, EntryKind, EntryRequest, LateIssuePolicy, Line,
     Rejection, RequestError,
     fields::{FieldReader, FieldWriter, read_card, write_card},
     request::{FindCard, take_field},
-    rules::{Executor, get_first_card, iter_distinct_items, sum_requested},
-    state::{Charge, Handover, Household, IssuedLine, UndoRecord},
+    rules::{Executor, HandoverCharges, LaterChanges},
+    state::{Handover, IssuedLine, UndoRecord},
 };
 
 /// Books goods that were handed over earlier, even beyond the household's allowance.
@@ -77,64 +77,36 @@ impl Kind for LateIssue {
 impl Executor<'_> {
     /// The goods are gone, so a late issue is booked beyond the limit, to a blocked card and from an unusable lot too.
     fn execute_late_issue(&mut self, beneficiary: Beneficiary, lines: &[Line], date: Date) -> Result<(), Rejection> {
-        let policy = self.catalog.late_issues.ok_or(Rejection::LateIssuesDisabled)?;
-        let (first_date, last_date) = (self.globals.date.subtract_days(policy.max_age_days), self.globals.date);
-        if !(first_date..=last_date).contains(&date) {
-            return Err(Rejection::LateIssueDate { first_date, last_date });
-        }
-        if self.increment_activity(|activity| &mut activity.monthly_late_issue_count) > policy.max_monthly_count {
-            return Err(Rejection::LateIssueLimit(policy.max_monthly_count));
-        }
-        let (mut first_card, mut exceeded_items) = (None, Vec::new());
-        let mut charges = vec![Charge::None; lines.len()];
-        if let Some(card) = self.resolve_beneficiary(beneficiary)?.map(|card| self.find_holder_on(card, date)) {
-            let card = self.follow_members(card, date);
-            let record = self.get_household(card);
-            self.check_registered(card, record.as_ref())?;
-            if policy.is_home_depot_only && record.as_ref().and_then(Household::get_home_depot) != Some(self.depot) {
-                return Err(Rejection::LateIssueAwayFromHome(self.get_card(card)));
-            }
-            first_card = Some(get_first_card(card, record.as_ref()));
-            if self.has_version_4_rules() {
-                exceeded_items = self.list_exceeded_items(record.as_ref(), lines, date);
-            }
-            charges = self.charge_household(card, record, lines, Some(date))?;
-        }
+        let policy = self.acquire_late_issue_permit(date)?;
+        let (first_card, HandoverCharges { charges, markers, .. }) = match self.resolve_beneficiary(beneficiary)? {
+            Some(card) if self.has_version_5_rules() => self.charge_late_issue(card, lines, date, policy)?,
+            Some(card) => self.charge_unordered_late_issue(card, lines, date, policy)?,
+            None => (None, HandoverCharges::create_empty(lines)),
+        };
         let mut issued_lines = Vec::with_capacity(lines.len());
         for (line, charge) in lines.iter().zip(charges) {
             issued_lines.push(IssuedLine { item: line.item, parcels: self.remove_issued_stock(line, date)?, charge });
         }
-        for item in exceeded_items {
-            self.record_movement(item, None, 0, MovementKind::OverAllowance.into());
-        }
+        self.record_markers(&markers);
         self.append_undo_record(&UndoRecord::LateIssue(Handover { card: first_card, date, lines: issued_lines }));
         Ok(())
     }
 
-    /// Returns the items of `lines` that exceed what the household of `record` had left in the ration period of `date`.
-    fn list_exceeded_items(&self, record: Option<&Household>, lines: &[Line], date: Date) -> Vec<ItemIndex> {
-        let unregistered = Household::create_unregistered(self.depot);
-        let household = record.unwrap_or(&unregistered);
-        let find_remaining = |item| {
-            let (allowance, period) = (self.get_allowance(household, item)?, self.get_period(item, date)?);
-            if period == allowance.period {
-                return Some(allowance.get_remaining());
-            }
-            let usages = household.usages.iter().filter(|usage| usage.item == item);
-            let usages = usages.filter(|usage| period.contains(&self.settings.correct_date(usage)));
-            let former_size = u64::from(household.get_size()) + self.count_departed_members(household, date);
-            Some(usages.fold(self.catalog.get_item(item)?.get_limit(former_size)?, |remaining, usage| {
-                remaining.saturating_sub(usage.quantity)
-            }))
-        };
-        let is_exceeded = |line: &&Line| {
-            let quantity = sum_requested(lines, line);
-            let is_current = self.get_period(line.item, date) == self.get_period(line.item, self.globals.date);
-            let is_overdrawn = is_current.then(|| self.is_family_overdrawn(household, line.item, quantity, date));
-            is_overdrawn
-                .flatten()
-                .unwrap_or_else(|| find_remaining(line.item).is_some_and(|remaining| quantity > remaining))
-        };
-        iter_distinct_items(lines).filter(is_exceeded).map(|line| line.item).collect()
+    /// Returns the first card of the household that it has charged, and the charges.
+    fn charge_late_issue(
+        &mut self,
+        card: CardNumber,
+        lines: &[Line],
+        date: Date,
+        policy: LateIssuePolicy,
+    ) -> Result<(Option<CardNumber>, HandoverCharges), Rejection> {
+        let position = self.find_position(card, date, 0);
+        self.check_registered_on(&position, date)?;
+        self.check_late_issue_home(&position, date, policy)?;
+        // A late issue of today makes the household count as served, like any issue, but has a cap of its own.
+        if date == self.globals.date {
+            _ = self.count_past_handover(position.first_card, lines);
+        }
+        Ok((Some(position.first_card), self.charge_handover(position, lines, date, LaterChanges::FromDate(date))?))
     }
 }

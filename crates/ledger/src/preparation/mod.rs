@@ -5,6 +5,7 @@
 mod count;
 mod cut_off;
 mod earlier_counts;
+mod handover;
 mod history;
 mod movement;
 mod offline;
@@ -83,7 +84,7 @@ impl QueuePreview {
         let (entry, facts) = (plain_entry.decode(), request.get_stated_facts());
         let is_live = Timing::from_entry(&entry, &facts).occurred_on == OccurredOn::Now;
         if is_live && !matches!(entry, Entry::Return(_)) {
-            return Ok(plain_entry);
+            return Ok(self.add_move_date(plain_entry, history)?);
         }
         let next_ledger = self.execute_entries().clone();
         let Self { depot, ref committed_ledger, entries: ref queued_entries, .. } = *self;
@@ -100,7 +101,7 @@ impl QueuePreview {
             Entry::Count(Count { ref line, book_quantity, .. }) => {
                 preparation.prepare_count(line, book_quantity, facts)
             }
-            _ => preparation.prepare_movement(facts),
+            _ => preparation.prepare_movement(facts).and_then(|facts| preparation.prepare_handover(facts)),
         };
         let facts = result.map_err(|error| match error {
             PrepareError::Question(question) => preparation.insert_ticket_ids(question).into(),
@@ -108,7 +109,10 @@ impl QueuePreview {
         })?;
         match has_earlier_rules {
             true => preparation.convert_to_earlier_rules(&facts, &next_ledger),
-            false => Ok(preparation.entry.encode_with_facts(&facts)?),
+            false => {
+                let entry = preparation.entry.encode_with_facts(&facts)?;
+                Ok(self.add_move_date(entry, history)?)
+            }
         }
     }
 }

@@ -50,6 +50,9 @@ pub enum OfflineRefusal {
     /// The entry would move other lots than its `expected_lots`.
     #[error("{0}")]
     UnexpectedLots(String),
+    /// No waybill in the committed state has the goods of a confirmation.
+    #[error("this node knows no waybill with these goods; confirm them with their date when the radio returns")]
+    UnknownLoad,
     /// The entry breaks a rule.
     #[error(transparent)]
     Rejected(#[from] Rejection),
@@ -70,7 +73,7 @@ impl EncodedEntry {
 impl OfflinePreview {
     /// Returns the empty queue of `depot` after `ledger`, on the depot's own `date`.
     pub fn new(ledger: &Ledger, depot: NodeIndex, date: Date) -> Self {
-        let dated_ledger = ledger.replace_unhashed_state(ledger.create_executor().preview_date(date));
+        let dated_ledger = ledger.replace_unhashed_state(ledger.create_executor().preview_date(depot, date));
         let queue = QueuePreview::new(&dated_ledger, depot);
         Self {
             committed_ledger: ledger.clone(),
@@ -161,8 +164,13 @@ impl OfflinePreview {
         }
         let ledger = self.queue.execute_entries();
         let (outcome, movements) = ledger.predict_movements(depot, &live_entry);
-        if let Outcome::Rejected(rejection) = outcome {
-            return Ok(Err(rejection.into()));
+        match outcome {
+            // The entry could commit before the sender's, and would then be rejected.
+            Outcome::Rejected(Rejection::UnknownWaybill { .. } | Rejection::InsufficientTransit { .. }) => {
+                return Ok(Err(OfflineRefusal::UnknownLoad));
+            }
+            Outcome::Rejected(rejection) => return Ok(Err(rejection.into())),
+            Outcome::Applied => {}
         }
         if let Some(Err(error)) =
             request.expected_lots.as_ref().map(|it| ledger.check_expected_lots(depot, &live_entry, it))

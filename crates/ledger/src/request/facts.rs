@@ -32,6 +32,8 @@ impl EntryRequest {
                 .then_some(u64::MAX),
             counted_loads: Vec::new(),
             offline_tag: self.offline_tag,
+            accepted_on: None,
+            earlier_move_count: self.earlier_move_count,
             supplier: trim_text(&self.supplier),
             reference: trim_text(&self.reference).filter(|_| self.kind == EntryKind::Receive),
             count: self
@@ -54,6 +56,7 @@ impl EntryRequest {
                 is_offline: facts.offline_tag.is_some(),
                 offline_tag: facts.offline_tag,
                 is_counted,
+                earlier_move_count: facts.earlier_move_count,
                 ignore_later_counts: self.ignore_later_counts || facts.answers == Answers::IgnoreCounts,
                 supplier: facts.supplier,
                 reference: self.reference.or(facts.reference),
@@ -66,13 +69,12 @@ impl EntryRequest {
     pub(crate) fn remove_facts(&mut self) {
         match self.kind {
             EntryKind::Receive => (self.occurred_on, self.supplier, self.reference) = (None, None, None),
-            EntryKind::Issue | EntryKind::Basket | EntryKind::Transfer | EntryKind::Confirm | EntryKind::WriteOff => {
-                self.occurred_on = None;
-            }
+            EntryKind::Issue | EntryKind::Basket => (self.occurred_on, self.earlier_move_count) = (None, None),
+            EntryKind::Transfer | EntryKind::Confirm | EntryKind::WriteOff => self.occurred_on = None,
             EntryKind::Return => (self.occurred_on, self.is_counted_by_receiver) = (None, None),
             EntryKind::Reverse => self.is_counted_by_receiver = None,
             EntryKind::Count => (self.has_unbooked_documents, self.counted_on) = (None, None),
-            EntryKind::LateIssue => {}
+            EntryKind::LateIssue => self.earlier_move_count = None,
             EntryKind::ReplaceCard
             | EntryKind::Register
             | EntryKind::SplitHousehold

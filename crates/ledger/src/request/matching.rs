@@ -40,6 +40,7 @@ impl EntryRequest {
         let mut content = Self {
             occurred_on: self.occurred_on.filter(|time| time.to_date().is_some()),
             is_counted_by_receiver: None,
+            earlier_move_count: None,
             has_unbooked_documents: None,
             expected_lots: None,
             is_offline: false,

@@ -218,6 +218,11 @@ pub struct EntryRequest {
     /// Whether the receiver's last count included the goods that their sender takes back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_counted_by_receiver: Option<bool>,
+    /// For a late or dated issue, how many of the splits and merges that its date does not order had preceded it. Copy it
+    /// from an answer to the question `household_change`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(maximum = 255)]
+    pub earlier_move_count: Option<u8>,
     /// Where the goods of a receipt came from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub supplier: Option<String>,
@@ -272,6 +277,7 @@ impl EntryRequest {
             counted_sequences: None,
             uncounted_sequences: None,
             is_counted_by_receiver: None,
+            earlier_move_count: None,
             supplier: None,
             has_unbooked_documents: None,
             counted_on: None,

@@ -3,7 +3,7 @@
 use crate::{
     Card, Catalog, EncodedEntry, Entry, Ledger, RequestError,
     request::{EntryKind, EntryRequest, FindCard},
-    version::FACTS_RULE_VERSION,
+    version::{FACTS_RULE_VERSION, HANDOVER_RULE_VERSION},
 };
 
 impl Ledger {
@@ -16,6 +16,9 @@ impl Ledger {
             && self.rule_version() < 3
         {
             return self.resolve_request(&EntryRequest { ignore_later_counts: false, ..request.clone() });
+        }
+        if request.earlier_move_count.is_some() && self.rule_version() < HANDOVER_RULE_VERSION {
+            return Err(RequestError::NewerRulesRequired(request.kind, HANDOVER_RULE_VERSION));
         }
         let entry = request.resolve_with(self.catalog(), &|card| self.find_card(card))?;
         let entry = if self.rule_version() < FACTS_RULE_VERSION { entry.decode().encode()? } else { entry };

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use super::{Executor, compaction::MAX_USAGE_COUNT};
 use crate::{
-    Collection, Date, ItemIndex,
+    CardNumber, Collection, Date, ItemIndex,
     state::{Charge, Household, IssuedLine, Usage, sum_quantities},
 };
 
@@ -19,6 +19,8 @@ pub(crate) struct Allowance {
     pub used: u64,
     /// The part of `used` that the household has collected in the previous period, under a wrong date.
     pub advance: u64,
+    /// Whether the previous period has a collection under a wrong date.
+    pub has_redated_usage: bool,
     pub period: Range<Date>,
     pub last_collection: Option<Collection>,
 }
@@ -78,12 +80,17 @@ impl Executor<'_> {
             true => self.get_previous_limit(household, item, previous_start..period.start).unwrap_or(u64::MAX),
             false => limit,
         };
+        let overdraws = self.list_overdraws(household, item);
+        let sum_overdraws = |period: &Range<Date>| overdraws.iter().map(|it| it.get_charge(period)).sum::<i128>();
+        if self.has_version_5_rules() {
+            let deferred_quantity = sum_overdraws(&(previous_start..period.start)).min(0);
+            previously_used = clamp_quantity(i128::from(previously_used) + deferred_quantity);
+        }
         let advance = redated.min(previously_used.saturating_sub(previous_limit));
         used = used.saturating_add(advance);
         let last_collection = last_collection.filter(|_| used > 0);
-        let overdraws = self.list_overdraws(household, item).into_iter().map(|overdraw| overdraw.get_charge(&period));
-        let used = clamp_quantity(overdraws.sum::<i128>() + i128::from(used));
-        Some(Allowance { limit, used, advance, period, last_collection })
+        let used = clamp_quantity(sum_overdraws(&period) + i128::from(used));
+        Some(Allowance { limit, used, advance, has_redated_usage: redated > 0, period, last_collection })
     }
 
     /// Returns the household's limit in `previous_period`. Its size then is unknown, but the limit was at least what it
@@ -117,38 +124,42 @@ impl Executor<'_> {
         former_retention.map_or(start, |range| range.start.min(start))
     }
 
-    pub(super) fn delete_expired_usages(&self, usages: &mut Vec<Usage>) {
+    pub(super) fn delete_expired_usages(&self, card: CardNumber, household: &mut Household) {
         let is_recent = |usage: &Usage, date: Date| {
             date.add_days(RETENTION_DAYS) >= self.settings.retention_date
                 || date >= self.get_retention_start(usage.item)
         };
+        let has_old_usage = household.usages.iter().any(|usage| !is_recent(usage, usage.collection.date));
+        let absence_dates = if has_old_usage { self.list_absence_dates(card, household) } else { Vec::new() };
+        let usages = &mut household.usages;
         let has_corrected_usage = usages.iter().any(|usage| self.settings.correct_date(usage) != usage.collection.date);
         usages.retain(|usage| {
             let date = self.settings.correct_date(usage);
             // The recorded date counts too, because a correction can be undone. A period with a corrected collection
             // may have an excess, which counts in the following period.
             is_recent(usage, date.max(usage.collection.date))
+                || self.is_period_awaited(usage.item, date, &absence_dates)
                 || has_corrected_usage
                     && self.get_period(usage.item, date).is_some_and(|period| is_recent(usage, period.end))
         });
     }
 
     /// Records that the depot handed `quantity` of `item` to `household`, now or on `late_date`. See
-    /// [`Usage::base_height`].
+    /// [`Usage::position`].
     pub(super) fn add_usage(
         &self,
         household: &mut Household,
         item: ItemIndex,
         quantity: u64,
         late_date: Option<Date>,
-        base_height: Option<u32>,
+        position: Option<u32>,
     ) -> Charge {
         let date = late_date.unwrap_or(self.globals.date);
         let (collection, epoch) = (Collection { depot: self.depot, date }, self.settings.get_epoch());
         let delay_days = self.globals.date.count_days_since(date);
         let is_same_collection =
             |usage: &Usage| (usage.item, usage.collection, usage.epoch) == (item, collection, epoch);
-        let new_usage = Usage { item, quantity, collection, delay_days, epoch, ordinal: None, base_height };
+        let new_usage = Usage { item, quantity, collection, delay_days, epoch, ordinal: None, position };
         // An ordinal tells whether a collection precedes a move on the same day, as a late issue does.
         let first_ordinal = self.get_first_ordinal(household).filter(|_| delay_days == 0);
         if first_ordinal.is_some() && late_date.is_some() {
@@ -164,7 +175,7 @@ impl Executor<'_> {
             && household.usages.len() >= MAX_USAGE_COUNT
             && let Some(index) = household.usages.iter().rposition(|usage| {
                 is_same_collection(usage)
-                    && (usage.delay_days, usage.base_height) == (delay_days, base_height)
+                    && (usage.delay_days, usage.position) == (delay_days, position)
                     && usage.ordinal.unwrap_or(0) >= first_ordinal
             })
         {
@@ -173,7 +184,7 @@ impl Executor<'_> {
         if let Some(usage) = household.usages.iter_mut().rfind(|usage| usage.item == item)
             && is_same_collection(usage)
             && usage.quantity > 0
-            && (usage.delay_days, usage.base_height) == (delay_days, base_height)
+            && (usage.delay_days, usage.position) == (delay_days, position)
             && usage.get_span_days() == 0
             && !usage.is_mixed_sum()
             && let Some(ordinal) = usage.ordinal
@@ -258,6 +269,14 @@ impl Executor<'_> {
             .or_else(|| usages.iter().position(|usage| usage.ordinal.is_none() && self.is_same_period(usage, &charged)))
     }
 
+    /// Returns whether a collection of `household` under a wrong date may count against its allowance of `item`, although
+    /// `own_allowance` does not show that.
+    pub(super) fn may_bear_advance(&self, household: &Household, item: ItemIndex, own_allowance: &Allowance) -> bool {
+        self.has_version_5_rules()
+            && own_allowance.has_redated_usage
+            && self.get_allowance(household, item).is_some_and(|allowance| allowance.used > 0)
+    }
+
     /// Clears what counts against the current allowance of `item`.
     pub(super) fn clear_usage(&self, household: &mut Household, item: ItemIndex, period_start: Date) {
         let clear_usages = |household: &mut Household, is_cleared: &dyn Fn(&Usage, Date) -> bool| {
@@ -271,7 +290,7 @@ impl Executor<'_> {
         if !self.has_version_3_rules()
             || self
                 .get_own_allowance(household, item, self.globals.date, Date::MAX)
-                .is_some_and(|allowance| allowance.used > 0)
+                .is_some_and(|allowance| allowance.used > 0 || self.may_bear_advance(household, item, &allowance))
         {
             clear_usages(household, &|usage, date| date != usage.collection.date);
         }

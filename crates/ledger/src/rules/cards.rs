@@ -27,7 +27,7 @@ impl Executor<'_> {
     }
 
     /// Returns an earlier card of the household from which `card` was withdrawn.
-    pub(super) fn get_withdrawal(&self, card: CardNumber) -> Option<CardNumber> {
+    pub fn get_withdrawal(&self, card: CardNumber) -> Option<CardNumber> {
         if let CardRecord::Withdrawn { old_card } = self.transaction.get(card)? { Some(old_card) } else { None }
     }
 

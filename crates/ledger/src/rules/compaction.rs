@@ -3,7 +3,7 @@
 use super::Executor;
 use crate::{
     CardNumber,
-    state::{Household, MemberChange, Usage},
+    state::{ChangeId, Household, MemberChange, Usage},
 };
 
 /// Beyond this number, a household's oldest usages are merged within their period.
@@ -13,8 +13,8 @@ const MAX_DEPOT_USAGE_COUNT: usize = 80;
 
 impl Executor<'_> {
     /// Bounds the size of a household's record without changing any period's sum.
-    pub(super) fn compact_usages(&self, household: &mut Household) {
-        self.delete_expired_usages(&mut household.usages);
+    pub(super) fn compact_usages(&self, card: CardNumber, household: &mut Household) {
+        self.delete_expired_usages(card, household);
         let sum_without_range = |earlier: &Usage, later: &Usage| {
             let last =
                 std::cmp::max_by_key(earlier, later, |usage| (usage.quantity > 0, self.settings.correct_date(usage)));
@@ -23,10 +23,9 @@ impl Executor<'_> {
         if household.usages.len() <= MAX_USAGE_COUNT {
             return;
         }
-        let (moves, usages) = (
-            &Vec::from_iter(self.list_moves(household).into_iter().filter_map(|it| Some((household.first_card?, it)))),
-            &mut household.usages,
-        );
+        let first_card = household.first_card.unwrap_or(card);
+        let moves = household.first_card.map(|card| self.list_numbered_moves(card)).unwrap_or_default();
+        let (moves, usages) = ((first_card, &moves[..]), &mut household.usages);
         if !self.has_version_3_rules() {
             return self.merge_usages(usages, moves, MAX_USAGE_COUNT, |_| true, sum_without_range);
         }
@@ -68,38 +67,46 @@ impl Executor<'_> {
     }
 
     /// Merges the oldest eligible usages into later ones of their period, until at most `max_count` remain. No sum spans
-    /// one of `moves`, each of which comes with the first card of the usages' household.
+    /// one of `moves`, which come with the first card of the usages' household.
     fn merge_usages(
         &self,
         usages: &mut Vec<Usage>,
-        moves: &[(CardNumber, MemberChange)],
+        (first_card, moves): (CardNumber, &[(ChangeId, MemberChange)]),
         max_count: usize,
         is_eligible: impl Fn(&Usage) -> bool,
         compute_sum: impl Fn(&Usage, &Usage) -> Option<Usage>,
     ) {
-        let mut index = 0;
+        if usages.len() <= max_count {
+            return;
+        }
+        let list_orders = |usage: &Usage| {
+            Vec::from_iter(moves.iter().map(|(id, change)| self.precedes_change(first_card, usage, (*id, change))))
+        };
+        // Only eligible usages of one group have a sum. Each usage's group is computed once, because there are many pairs.
+        let mut group_keys = Vec::new();
+        let mut find_group = |usage: &Usage| {
+            let period = self.get_period(usage.item, self.settings.correct_date(usage));
+            // A correction that has moved both into one period may be undone.
+            let recorded_period =
+                self.has_version_3_rules().then(|| (usage.epoch, self.get_period(usage.item, usage.collection.date)));
+            let key = is_eligible(usage).then(|| (usage.item, period, recorded_period, list_orders(usage)))?;
+            group_keys.iter().position(|other| *other == key).or_else(|| {
+                group_keys.push(key);
+                Some(group_keys.len() - 1)
+            })
+        };
+        let (mut groups, mut index) = (Vec::from_iter(usages.iter().map(&mut find_group)), 0);
         while usages.len() > max_count && index < usages.len() {
-            let earlier = usages[index];
-            let later_usages = if is_eligible(&earlier) { &mut usages[index + 1..] } else { &mut [] };
-            let merge = later_usages.iter_mut().find_map(|later| {
-                let is_candidate = later.item == earlier.item && is_eligible(later);
-                let sum = is_candidate.then(|| compute_sum(&earlier, later))??;
-                // A correction that has moved both into one period may be undone.
-                let get_recorded_period =
-                    |usage: &Usage| (usage.epoch, self.get_period(usage.item, usage.collection.date));
-                let is_on_one_side = |&(card, ref change): &(CardNumber, MemberChange)| {
-                    [&earlier, &*later]
-                        .iter()
-                        .all(|it| self.precedes_change(card, it, change) == self.precedes_change(card, &sum, change))
-                };
-                (self.is_same_period(later, &earlier)
-                    && moves.iter().all(is_on_one_side)
-                    && (!self.has_version_3_rules() || get_recorded_period(later) == get_recorded_period(&earlier)))
-                .then_some((later, sum))
+            let (earlier, group) = (usages[index], groups[index]);
+            let mut later_indexes = (index + 1..usages.len()).filter(|&it| group.is_some() && groups[it] == group);
+            let merge = later_indexes.find_map(|later_index| {
+                let sum = compute_sum(&earlier, &usages[later_index])?;
+                (list_orders(&sum) == list_orders(&earlier)).then_some((later_index, sum))
             });
-            if let Some((later, sum)) = merge {
-                *later = sum;
+            if let Some((later_index, sum)) = merge {
+                (usages[later_index], groups[later_index]) = (sum, find_group(&sum));
                 usages.remove(index);
+                groups.remove(index);
             } else {
                 index += 1;
             }

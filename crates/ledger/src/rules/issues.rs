@@ -106,6 +106,17 @@ impl Executor<'_> {
         })
     }
 
+    /// As [`Self::count_served_household`], for a handover of any date to the household with `first_card`.
+    pub fn count_past_handover(&mut self, first_card: CardNumber, lines: &[Line]) -> Result<(), Rejection> {
+        let household = self.find_former_holder(first_card).map(|(_, household)| household);
+        let household = household.unwrap_or(Household::create_unregistered(self.depot));
+        let is_booked_today = household.usages.iter().any(|usage| {
+            let booking_date = usage.collection.date.add_days(usage.delay_days);
+            (usage.collection.depot, booking_date) == (self.depot, self.globals.date) && self.has_limit(usage.item)
+        });
+        if is_booked_today { Ok(()) } else { self.count_served_household(&household, lines) }
+    }
+
     /// Bounds the number of households whose allowance the depot spends in a day.
     fn count_served_household(&mut self, household: &Household, lines: &[Line]) -> Result<(), Rejection> {
         let limit = self.settings.depot_limits.daily_household_count;

@@ -12,6 +12,7 @@ mod dated_operations;
 mod decisions;
 mod expiry;
 mod frozen;
+mod handovers;
 mod history;
 mod household_changes;
 mod issues;
@@ -44,6 +45,7 @@ use slotledger_crypto::{Digest, NodeIndex, NodeSet, Scheme};
 
 pub(crate) use self::{
     allowances::Allowance,
+    handovers::{HandoverCharges, LaterChanges, Position},
     issues::{get_first_card, iter_distinct_items, sum_requested},
     reclassification::{Document, Order, Timing, UndecidedGoods},
     stock::{Cause, take_parcels},

@@ -89,6 +89,7 @@ impl Executor<'_> {
                 if self.has_version_3_rules() && policy.is_none() {
                     self.transaction.put((), &DisabledLateIssues(self.get_late_issue_caps()));
                 }
+                self.record_late_issue_policy(*policy);
                 self.replace_catalog(Catalog { late_issues: *policy, ..Catalog::clone(&self.catalog) })?
             }
             Operation::SetDepotLimits(limits) => Arc::make_mut(&mut self.settings).depot_limits = *limits,

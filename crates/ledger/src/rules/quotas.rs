@@ -107,22 +107,23 @@ impl Executor<'_> {
         for (card, record) in cards.by_ref().take(entry_count * COLLECTED_CARDS_PER_ENTRY) {
             if let Some(household) = self.read_household(record)
                 && let HouseholdStatus::Unregistered { sponsor } = household.status
-                && self.is_expired(household)
+                && self.is_expired(card, household)
             {
                 self.transaction.delete::<CardRecord>(card);
+                self.delete_household_history(card);
                 self.release_card_quota(sponsor);
             }
         }
         self.globals.collection_cursor = cards.next().map_or(0, |(card, _)| card);
     }
 
-    fn is_expired(&self, mut household: Household) -> bool {
+    fn is_expired(&self, card: CardNumber, mut household: Household) -> bool {
         if self.has_legacy_rules() {
             let mut allowances = household.usages.iter().filter_map(|usage| self.get_allowance(&household, usage.item));
             return allowances.all(|allowance| allowance.used == 0);
         }
-        self.delete_expired_usages(&mut household.usages);
+        self.delete_expired_usages(card, &mut household);
         // A replaced card still leads to this record, which must not pass to another household.
-        household.usages.is_empty() && household.first_card.is_none()
+        household.usages.is_empty() && household.first_card.is_none() && !self.was_recently_registered(card)
     }
 }

@@ -9,8 +9,8 @@ use crate::{
     card::get_register_index,
     fields::SHORT_CARD_BITS,
     state::{
-        CardHash, CardRecord, Household, HouseholdStatus, IndexedCard, MergedHousehold, NextRegisterIndex, Setting,
-        SettingValue, SuspensionNonces,
+        CardHash, CardRecord, Household, HouseholdStatus, IndexedCard, MergedHousehold, NextRegisterIndex,
+        RegisterRequirement, Setting, SettingValue, SuspensionNonces,
     },
 };
 
@@ -206,6 +206,10 @@ impl Executor<'_> {
     }
 
     pub(super) fn set_register_required(&mut self, is_required: bool) {
+        if is_required && !self.globals.is_register_required && self.has_version_5_rules() && self.height > 0 {
+            self.transaction
+                .put((), &RegisterRequirement { date: self.globals.date, epoch: self.settings.get_epoch() });
+        }
         self.globals.is_register_required = is_required;
         if !self.has_legacy_rules() {
             std::sync::Arc::make_mut(&mut self.settings).is_register_choice_made = true;
@@ -230,7 +234,9 @@ impl Executor<'_> {
         } else {
             let own_allowance = self.get_own_allowance(&household, item, self.globals.date, Date::MAX);
             let is_overdrawn = self.list_overdraws(&household, item).iter().any(|it| it.due_date > self.globals.date);
-            let Some(allowance) = own_allowance.filter(|allowance| allowance.used > 0 || is_overdrawn) else {
+            let Some(allowance) =
+                own_allowance.filter(|it| it.used > 0 || is_overdrawn || self.may_bear_advance(&household, item, it))
+            else {
                 let code = &self.catalog.items[usize::from(item)].code;
                 let is_carried = self.get_allowance(&household, item).is_some_and(|allowance| allowance.used > 0);
                 return Err(AdminError::Invalid(match is_carried {
@@ -280,7 +286,7 @@ impl Executor<'_> {
         if self.has_legacy_rules() {
             self.transaction.put(card, &CardRecord::Legacy(household));
         } else {
-            self.compact_usages(&mut household);
+            self.compact_usages(card, &mut household);
             self.transaction.put(card, &CardRecord::Active(household));
         }
     }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use slotledger_crypto::NodeIndex;
 
+use super::ChangeId;
 use crate::{
     CardNumber, Collection, Date, DecodeError, ItemIndex, MAX_QUANTITY,
     fields::{FieldReader, FieldWriter},
@@ -16,6 +17,8 @@ const ITEM_ORDER: u32 = 2;
 const QUANTITY_ORDER: u32 = 7;
 /// Marks a sum over several depots.
 const MIXED_SUM_ORDINAL: u16 = u16::MAX;
+/// A lower [`Usage::position`] is a height.
+const FIRST_CHANGE_POSITION: u32 = 1 << 31;
 
 /// Identified by the card's number, or by the register index of a printed card.
 #[derive(Debug, Serialize, Deserialize)]
@@ -71,7 +74,7 @@ pub(crate) struct Usage {
     pub item: ItemIndex,
     pub quantity: u64,
     pub collection: Collection,
-    /// The days between the collection and the late issue that booked it.
+    /// The days between the collection and the entry that booked it.
     #[serde(skip)]
     pub delay_days: u16,
     /// The number of date corrections before the collection.
@@ -82,12 +85,26 @@ pub(crate) struct Usage {
     /// [`Usage::get_span_days`] in the upper half, and its last ordinal or [`MIXED_SUM_ORDINAL`] in the lower.
     #[serde(skip)]
     pub ordinal: Option<u32>,
-    /// Of an offline issue to a household with moves: it precedes exactly those above this height, whatever their dates.
+    /// Of a past handover to a household with moves: which of those it precedes, whatever their dates. Rule version 4
+    /// stored the height above which it does, and later ones store [`Usage::encode_position`].
     #[serde(skip)]
-    pub base_height: Option<u32>,
+    pub position: Option<u32>,
 }
 
 impl Usage {
+    /// Returns the position before exactly the moves from `first_change_id` on.
+    pub fn encode_position(first_change_id: ChangeId) -> u32 {
+        u32::try_from(first_change_id).unwrap_or(u32::MAX).saturating_add(FIRST_CHANGE_POSITION)
+    }
+
+    /// Returns whether the usage precedes the move `id` at `height`, if it has a position.
+    pub fn precedes_move(&self, id: ChangeId, height: u64) -> Option<bool> {
+        self.position.map(|position| match position.checked_sub(FIRST_CHANGE_POSITION) {
+            Some(first_change_id) => id >= first_change_id.into(),
+            None => height > position.into(),
+        })
+    }
+
     /// Returns the days from the first to the last collection of a sum, or 0 if they are unknown.
     pub fn get_span_days(&self) -> u16 {
         self.ordinal.map_or(0, |ordinal| (ordinal >> u16::BITS) as u16)
@@ -169,15 +186,15 @@ impl Household {
 }
 
 /// Codes each usage relative to the previous one, in 2 to 4 bytes, because usages are most of a node's memory.
-/// The rare `base_height` is in the upper bits of the delay, which rule versions before 4 leave empty.
+/// The rare `position` is in the upper bits of the delay, which rule versions before 4 leave empty.
 fn serialize_packed<S: Serializer>(household: &Household, serializer: S) -> Result<S::Ok, S::Error> {
     let (mut writer, mut previous) = (FieldWriter::new(), Usage::default());
     writer.write_golomb(COUNT_ORDER, household.usages.len() as u64);
     for usage in &household.usages {
-        let Usage { item, quantity, collection: Collection { depot, date }, delay_days, epoch, ordinal, base_height } =
+        let Usage { item, quantity, collection: Collection { depot, date }, delay_days, epoch, ordinal, position } =
             *usage;
         let is_common = (1..=MAX_QUANTITY).contains(&quantity)
-            && (delay_days, epoch, ordinal, base_height) == (0, previous.epoch, Some(0), None)
+            && (delay_days, epoch, ordinal, position) == (0, previous.epoch, Some(0), None)
             && (previous.collection.date..previous.collection.date.add_days(256)).contains(&date);
         writer.write_golomb(ITEM_ORDER, item.into());
         writer.write_option(Some(depot).filter(|&depot| depot != previous.collection.depot), |writer, depot| {
@@ -190,8 +207,8 @@ fn serialize_packed<S: Serializer>(household: &Household, serializer: S) -> Resu
         } else {
             writer.write_date(date);
             writer.write_golomb(QUANTITY_ORDER, quantity);
-            let height_code = base_height.map_or(0, |height| u64::from(height) + 1);
-            writer.write_golomb(DAY_ORDER, height_code << u16::BITS | u64::from(delay_days));
+            let position_code = position.map_or(0, |position| u64::from(position) + 1);
+            writer.write_golomb(DAY_ORDER, position_code << u16::BITS | u64::from(delay_days));
             writer.write_golomb(0, epoch.into());
             writer.write_option(ordinal, |writer, ordinal| writer.write_golomb(0, ordinal.into()));
         }
@@ -216,13 +233,13 @@ fn read_usages(reader: &mut FieldReader) -> Result<Vec<Usage>, DecodeError> {
         if reader.read_flag()? {
             usage.collection.date = usage.collection.date.add_days(reader.read_golomb(DAY_ORDER, "date")?);
             (usage.quantity, usage.delay_days, usage.ordinal) = (reader.read_quantity()?, 0, Some(0));
-            usage.base_height = None;
+            usage.position = None;
         } else {
             usage.collection.date = reader.read_date()?;
             usage.quantity = reader.read_golomb(QUANTITY_ORDER, "quantity")?;
             let code: u64 = reader.read_golomb(DAY_ORDER, "delay")?;
-            let base_height = (code >> u16::BITS).checked_sub(1).map(u32::try_from).transpose();
-            usage.base_height = base_height.map_err(|_| DecodeError::OutOfRange("base height"))?;
+            let position = (code >> u16::BITS).checked_sub(1).map(u32::try_from).transpose();
+            usage.position = position.map_err(|_| DecodeError::OutOfRange("position"))?;
             usage.delay_days = code as u16;
             usage.epoch = reader.read_golomb(0, "epoch")?;
             usage.ordinal = reader.read_option(|reader| reader.read_golomb(0, "ordinal"))?;

@@ -3,6 +3,7 @@
 mod administration;
 mod counts;
 mod dates;
+mod handovers;
 mod history;
 mod household;
 mod last_counts;
@@ -24,6 +25,7 @@ pub(crate) use self::{
     administration::*,
     counts::*,
     dates::DateRecord,
+    handovers::*,
     history::*,
     household::*,
     last_counts::*,

@@ -90,7 +90,7 @@ pub(crate) struct HoldLink;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct BookedTags(pub u64);
 
-/// What offline issues have given a household beyond its allowances.
+/// What past handovers have given a household beyond its allowances.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Overdraws(pub Vec<Overdraw>);
 

@@ -47,6 +47,15 @@ impl MemberChange {
         self.departure.map(|departure| departure.source)
     }
 
+    pub fn is_undoing(&self) -> bool {
+        self.departure.is_some_and(|departure| departure.undone_id.is_some())
+    }
+
+    /// Returns whether the last persons of the household with `first_card` leave it.
+    pub fn empties_household(&self, first_card: CardNumber) -> bool {
+        self.departure.is_some_and(|it| (it.source, it.remaining_size) == (first_card, 0))
+    }
+
     /// Returns the lowest ordinal of a usage with the change's date that follows it in the household with `first_card`.
     pub fn get_next_ordinal(&self, first_card: CardNumber) -> u16 {
         let select_ordinal =

@@ -119,4 +119,10 @@ define_tables! {
     SignedBasis: u64,
     Shortages: (NodeIndex, ItemIndex),
     BootEntries: NodeIndex,
+    ChangeAcceptance: ChangeId,
+    FormerHome: (CardNumber, NodeIndex),
+    SizeChanges: CardNumber,
+    FormerLateIssues: (),
+    RegisterRequirement: (),
+    DepotPresence: NodeIndex,
 }

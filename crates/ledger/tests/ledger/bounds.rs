@@ -84,8 +84,12 @@ fn daily_household_cap_counts_exactly_the_households_served_today() {
     fixture.assert_applied(0, create_issue(1, 50));
     let create_late_issue = |card| json!({"kind": "late_issue", "item": "oil", "quantity": 1, "household": card, "issued_on": "2027-03-01"});
     fixture.assert_applied(0, create_late_issue(2));
-    fixture.assert_rejected(0, create_late_issue(3), "daily_household_limit");
     fixture.assert_rejected(0, create_issue(3, 1), "daily_household_limit");
+    let dated_issue =
+        json!({"kind": "issue", "item": "oil", "quantity": 1, "household": 3, "occurred_on": "2027-03-01"});
+    fixture.assert_rejected(0, dated_issue, "daily_household_limit");
+    // Its goods have left, and the monthly cap bounds it.
+    fixture.assert_applied(0, create_late_issue(3));
 }
 
 #[test]

@@ -92,16 +92,19 @@ fn usage_stays_exact_when_many_collections_are_merged() {
 #[test]
 fn late_issue_counts_in_the_period_of_its_date_even_over_the_limit() {
     let mut fixture = Fixture::new();
-    fixture.assert_applied(0, create_issue(1, 50));
+    fixture.assert_applied(0, create_issue(1, 20));
     fixture.advance_date("2027-04-02");
-    let execution = fixture.submit_request(0, create_late_issue(50, "2027-03-30"));
+    let execution = fixture.submit_request(0, create_late_issue(30, "2027-03-30"));
     assert_eq!((execution.movements[0].kind, fixture.get_rice_allowance(1).used), (MovementKind::LateIssue, 0));
     fixture.assert_applied(1, create_issue(1, 10));
     let sequence = fixture.assert_applied(0, create_late_issue(60, "2027-03-31"));
     let allowance = fixture.get_rice_allowance(1);
     assert_eq!((allowance.used, allowance.last_collection.unwrap().date), (70, parse_date("2027-04-02")));
     fixture.assert_applied(0, create_reverse(sequence));
-    assert_eq!((fixture.get_rice_allowance(1).used, fixture.get_stock(0, "rice")), (10, 99_900));
+    assert_eq!((fixture.get_rice_allowance(1).used, fixture.get_stock(0, "rice")), (10, 99_950));
+    // An excess of the previous period counts against this one.
+    fixture.assert_applied(0, create_late_issue(15, "2027-03-30"));
+    assert_eq!(fixture.get_rice_allowance(1).used, 25);
 }
 
 #[test]

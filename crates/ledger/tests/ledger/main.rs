@@ -24,6 +24,8 @@ mod encoding;
 mod expiry;
 mod fixture;
 mod genesis_keys;
+mod handover_model;
+mod handovers;
 mod household_rations;
 mod households;
 mod invariants;

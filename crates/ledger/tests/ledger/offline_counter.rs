@@ -202,7 +202,8 @@ fn a_tag_exempts_no_other_household_and_nothing_after_the_counter_is_disabled() 
     assert_eq!(fixture.commit_block(&block).outcomes, [Outcome::Rejected(Rejection::NotHomeHousehold(CARD.into()))]);
     fixture.apply_operation(json!({"update": {"set_offline_counter": {"is_enabled": false}}}));
     fixture.commit_at_home(&fixture.ledger.create_acknowledgement(HOME_DEPOT).unwrap());
-    assert_eq!(fixture.commit_at_home(&entry).outcomes, [Outcome::Rejected(Rejection::OfflineCounterDisabled)]);
+    let later_entry = fixture.accept_offline(0, create_issue(CARD, 100));
+    assert_eq!(fixture.commit_at_home(&later_entry).outcomes, [Outcome::Rejected(Rejection::OfflineCounterDisabled)]);
 }
 
 fn set_rice_limit(fixture: &mut Fixture, limit: u64) {

@@ -59,13 +59,15 @@ fn is_marked(execution: &Execution) -> bool {
     execution.movements.iter().any(|movement| movement.kind == MovementKind::OverAllowance)
 }
 
-/// Returns each card's used allowance on day `day_index`.
+/// Returns the part of each card's allowance that is not left on day `day_index`.
 fn list_used(fixture: &Fixture, day_index: u16) -> Vec<u64> {
     let mut fixture = fixture.clone();
     if fixture.ledger.date() < fixture.get_date(day_index) {
         fixture.set_day(day_index);
     }
-    (0..CARD_COUNT).map(|card| fixture.ledger.get_household(card).allowances.first().map_or(0, |it| it.used)).collect()
+    (0..CARD_COUNT)
+        .map(|card| fixture.ledger.get_household(card).allowances.first().map_or(0, |it| it.limit - it.remaining))
+        .collect()
 }
 
 /// Applies one random event to each of `fixtures`, and returns whether it had the same outcome in all.

@@ -24,6 +24,7 @@ impl Allowance {
             limit,
             used: usage.map_or(0, |usage| usage.quantity),
             advance: 0,
+            has_redated_usage: false,
             period,
             last_collection: usage.map(|usage| usage.collection),
         }

@@ -11,6 +11,7 @@ mod counted_arrivals;
 mod counts;
 mod date_history;
 mod earlier_operations;
+mod late_issues;
 mod lot_history;
 mod recorded_dates;
 mod stock_moves;

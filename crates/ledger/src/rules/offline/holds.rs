@@ -7,7 +7,7 @@ use slotledger_crypto::NodeIndex;
 
 use crate::{
     CardNumber, CollectionPolicy, Date, Line, MAX_OFFLINE_DAYS, Rejection,
-    rules::Executor,
+    rules::{Executor, sum_requested},
     state::{
         ChangeId, HoldLink, Household, HouseholdHold, HouseholdStatus, MemberChange, Notice, OfflineDepot, SizeChange,
     },
@@ -22,6 +22,7 @@ impl Executor<'_> {
         status: HouseholdStatus,
     ) {
         let (old_size, old_home) = (household.get_size(), household.get_home_depot());
+        let was_registered = household.is_registered();
         let household = Household { status, ..household };
         let first_card = household.first_card.unwrap_or(card);
         // An empty household gains no person by leaving the register.
@@ -41,7 +42,18 @@ impl Executor<'_> {
             });
             self.transaction.put((first_card, depot), &hold);
         }
+        let left_depot = old_home.filter(|&depot| household.get_home_depot() != Some(depot));
         self.put_household(card, household);
+        if self.has_version_5_rules() {
+            left_depot.into_iter().for_each(|depot| self.record_former_home(first_card, depot));
+            // A household that is registered after a handover has had that size all along.
+            if was_registered && difference != 0 {
+                self.record_size_change(first_card, difference);
+            }
+            if difference > 0 {
+                self.release_overdraws(first_card);
+            }
+        }
     }
 
     /// Holds the target of `change` for every depot that may serve the persons in its source.
@@ -65,8 +77,14 @@ impl Executor<'_> {
         }
     }
 
-    /// Rejects an issue of `lines` to `household` of `card` if its home or a hold forbids that.
-    pub fn check_collection(&self, card: CardNumber, household: &Household, lines: &[Line]) -> Result<(), Rejection> {
+    /// Rejects an issue of `lines` to `household` of `card` if its home or a hold from before `end_date` forbids that.
+    pub fn check_collection(
+        &self,
+        card: CardNumber,
+        household: &Household,
+        lines: &[Line],
+        end_date: Date,
+    ) -> Result<(), Rejection> {
         let (settings, other_home) =
             (self.get_offline_settings(), household.get_home_depot().filter(|&it| it != self.depot));
         let is_home_only = settings.collection == CollectionPolicy::HomeDepot;
@@ -80,9 +98,13 @@ impl Executor<'_> {
             let lifting = self.get_offline_depot(depot).select_unacknowledged(settings.lifting)?;
             Some(self.create_depot_notice(depot)?.date.min(self.add_set_back(depot, lifting.date)))
         };
-        let holds = self.iter_blocking_holds(household.first_card.unwrap_or(card));
+        let mut holds = Vec::from_iter(self.iter_blocking_holds(household.first_card.unwrap_or(card)));
+        holds.retain(|(_, hold)| hold.notice.date < end_date);
+        if self.has_version_5_rules() && self.spares_held_shares(household, &holds, lines) {
+            holds.clear();
+        }
         // The awaited depot waits too: its own scan may be queued before a handover to persons who have joined since.
-        let held_dates = holds.filter_map(|(depot, hold)| {
+        let held_dates = holds.into_iter().filter_map(|(depot, hold)| {
             let date = self.add_set_back(depot, hold.notice.date);
             Some((depot, if is_home_only { date } else { date.min(find_lifting(depot)?) }))
         });
@@ -94,6 +116,22 @@ impl Executor<'_> {
             Some(end_date) => Err(Rejection::AwaitsAcknowledgement { depot, last_date: end_date.subtract_days(1) }),
             None => Ok(()),
         }
+    }
+
+    /// Returns whether the last move of `household` is a merge that alone has caused `holds`, and an issue of `lines` would
+    /// leave the whole shares of the persons who came by it.
+    fn spares_held_shares(&self, household: &Household, holds: &[(NodeIndex, HouseholdHold)], lines: &[Line]) -> bool {
+        let Some(first_card) = household.first_card.filter(|_| !holds.is_empty()) else { return false };
+        let Some(&(id, change)) = self.list_numbered_moves(first_card).last() else { return false };
+        let spares_line = |line: &Line| {
+            let (Some(allowance), Ok(item)) = (self.get_allowance(household, line.item), self.get_item(line.item))
+            else {
+                return true;
+            };
+            let held_quantity = item.get_limit(change.size.into()).unwrap_or(0);
+            sum_requested(lines, line).saturating_add(held_quantity) <= allowance.get_remaining()
+        };
+        holds.iter().all(|(_, hold)| hold.merge_id == Some(id)) && lines.iter().all(spares_line)
     }
 
     /// Returns whether `depot` is the home of `household` of `card`, or may still take itself for that of any of its persons.
@@ -115,6 +153,17 @@ impl Executor<'_> {
 
     pub fn iter_blocking_holds(&self, first_card: CardNumber) -> impl Iterator<Item = (NodeIndex, HouseholdHold)> {
         self.list_holds(first_card).into_iter().filter(|(_, hold)| hold.is_blocking)
+    }
+
+    /// Keeps the holds that the executing block has made for `depot` from blocking an issue.
+    pub(super) fn unblock_new_holds(&mut self, depot: NodeIndex) {
+        let height = self.create_notice().height;
+        let links = self.transaction.scan::<HoldLink>((depot, (height, 0))..=(depot, (height, CardNumber::MAX)));
+        for ((_, (_, first_card)), _) in Vec::from_iter(links) {
+            if let Some(hold) = self.transaction.get::<HouseholdHold>((first_card, depot)) {
+                self.transaction.put((first_card, depot), &HouseholdHold { is_blocking: false, ..hold });
+            }
+        }
     }
 
     /// Deletes the depot's holds up to `height`.

@@ -1,28 +1,11 @@
 //! Books what the offline counter has handed over. The goods are gone, so no allowance, suspension, recall or shortage
 //! rejects the entry; each leaves a movement that reports list.
 
-use std::ops::Range;
-
 use crate::{
-    CardNumber, Date, ItemIndex, Line, MovementKind, Rejection,
-    rules::{Executor, stock::Cause},
-    state::{
-        Charge, Handover, Household, IssuedLine, Lot, Parcel, Reassignment, ReassignmentHeight, RecalledLots,
-        UndoRecord,
-    },
+    CardNumber, Date, Line, MovementKind, Rejection,
+    rules::{Executor, LaterChanges, stock::Cause},
+    state::{Handover, IssuedLine, Lot, Parcel, Reassignment, ReassignmentHeight, RecalledLots, UndoRecord},
 };
-
-/// Beyond this number of usages, a collection is recorded without its booking date, so that it can be summed with others.
-const MAX_DELAYED_USAGE_COUNT: usize = 80;
-
-/// What one offline issue gives of one item.
-pub(super) struct Collection {
-    pub item: ItemIndex,
-    pub date: Date,
-    /// The period of `date`, or all time for an item without one.
-    pub period: Range<Date>,
-    pub base_height: u32,
-}
 
 impl Executor<'_> {
     pub fn execute_offline_issue(
@@ -36,18 +19,21 @@ impl Executor<'_> {
         let is_blocked = self.find_former_holder(first_card).is_none_or(|(_, household)| {
             !household.is_registered() || household.get_size() == 0 && self.find_merge_target(&household).is_none()
         });
+        let position = self.encode_offline_position(first_card, base_height);
         let mut handover = Handover { card: Some(first_card), date, lines: Vec::new() };
         for line @ &Line { item, .. } in lines {
             let parcels = self.remove_offline_stock(line, date)?;
             if is_blocked {
                 self.record_movement(item, None, 0, MovementKind::BlockedCard.into());
             }
-            let period = self.get_period(item, date).unwrap_or(Date::default()..Date::MAX);
-            let collection = Collection { item, date, period, base_height };
-            if self.has_limit(item) && !self.is_period_retained(&collection) {
+            let collection = self.create_collection(item, date, LaterChanges::AboveHeight(base_height));
+            if self.has_limit(item) && !self.is_period_retained(first_card, &collection) {
                 self.record_movement(item, None, 0, MovementKind::UncheckedAllowance.into());
             }
-            let charge = self.charge_served_household(first_card, &collection, line.quantity);
+            let (charge, excess) = self.charge_served_household(first_card, position, &collection, line.quantity);
+            if excess > 0 {
+                self.record_movement(item, None, 0, MovementKind::OverAllowance.into());
+            }
             handover.lines.push(IssuedLine { item, parcels, charge });
         }
         self.append_undo_record(&UndoRecord::OfflineIssue(handover));
@@ -63,7 +49,8 @@ impl Executor<'_> {
         let mut first_cards = cards.into_iter().flatten().filter_map(|card| {
             let (card, household) = self.find_former_holder(card).map_or((card, None), |(card, it)| (card, Some(it)));
             let is_served = self.is_served_offline_by(card, household.as_ref(), self.depot);
-            is_served.then(|| household.and_then(|household| household.first_card).unwrap_or(card))
+            let first_card = household.and_then(|household| household.first_card).unwrap_or(card);
+            (is_served || self.was_offline_home(first_card, base_height, date)).then_some(first_card)
         });
         first_cards.next().ok_or_else(|| Rejection::NotHomeHousehold(self.get_card(card)))
     }
@@ -99,28 +86,10 @@ impl Executor<'_> {
         Ok(parcels)
     }
 
-    /// Charges `quantity` to the household with `first_card` as the depot knew it, before every later move.
-    fn charge_served_household(&mut self, first_card: CardNumber, collection: &Collection, quantity: u64) -> Charge {
-        let Collection { item, date, ref period, base_height } = *collection;
-        let (card, mut household) = self.find_former_holder(first_card).unwrap_or_else(|| {
-            self.charge_card_quota();
-            (first_card, Household::create_unregistered(self.depot))
-        });
-        let old_family = self.load_family((first_card, &household), item, date, period.end);
-        // All states between two moves give one height, so that the usages of many handovers can be summed.
-        let move_heights = self.list_moves(&household).into_iter().map(|it| it.height.try_into().unwrap_or(u32::MAX));
-        let base_height = move_heights.map(|height| if height <= base_height { height } else { 0 }).max();
-        let today = self.globals.date;
-        if household.usages.len() >= MAX_DELAYED_USAGE_COUNT {
-            self.globals.date = date;
-        }
-        let late_date = Some(date).filter(|_| date < self.globals.date);
-        let charge = self.add_usage(&mut household, item, quantity, late_date, base_height);
-        self.globals.date = today;
-        self.put_household(card, household);
-        if old_family.is_some_and(|old_family| self.record_overdraws(first_card, &old_family, collection)) {
-            self.record_movement(item, None, 0, MovementKind::OverAllowance.into());
-        }
-        charge
+    /// Returns the [`crate::state::Usage::position`] of a handover from the state at `base_height`.
+    fn encode_offline_position(&self, first_card: CardNumber, base_height: u32) -> Option<u32> {
+        let position = self.find_offline_position(first_card, base_height);
+        let height = position.previous_move.map_or(0, |(_, change)| change.height as u32);
+        position.encode().map(|code| if self.has_version_5_rules() { code } else { height })
     }
 }

@@ -3,10 +3,8 @@
 //! A depot may serve its home households from a committed state for [`crate::MAX_OFFLINE_DAYS`] after that state's date. Every
 //! change applies at once, but no other depot serves the persons concerned while that depot may still do so.
 
-mod entitlements;
 mod holds;
 mod issue;
-mod overdraws;
 mod shortages;
 mod tags;
 mod withdrawal;
@@ -85,12 +83,14 @@ impl Executor<'_> {
             || notices.into_iter().any(|notice| record.select_unacknowledged(notice).is_some())
     }
 
-    /// Returns the state that a block without entries would have if the date advanced to `date`.
-    pub fn preview_date(mut self, date: Date) -> State {
+    /// Returns the state that a block without entries would have if the date advanced to `date`. `depot` knows of the
+    /// operations that become due, so nobody waits for it.
+    pub fn preview_date(mut self, depot: NodeIndex, date: Date) -> State {
         self.start_count_rules();
         self.start_version_4_rules();
         self.globals.date = self.globals.date.max(date);
         self.apply_dated_operations();
+        self.unblock_new_holds(depot);
         self.commit_state()
     }
 }

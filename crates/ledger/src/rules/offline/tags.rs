@@ -34,7 +34,9 @@ impl Executor<'_> {
         if bits & bit != 0 {
             return Err(Rejection::AlreadyBooked);
         }
-        if !self.may_serve_offline(self.depot) {
+        // A device may turn up after its depot has acknowledged that the counter is disabled.
+        let precedes_disabling = self.get_offline_settings().disabling.is_some_and(|it| it.height > tag.base_height);
+        if !(self.may_serve_offline(self.depot) || self.has_version_5_rules() && precedes_disabling) {
             return Err(Rejection::OfflineCounterDisabled);
         }
         if record.evicted_tag_group >= Some(group) {

@@ -4,7 +4,7 @@ use super::family::Family;
 use crate::{
     CardNumber, Date, ItemIndex,
     rules::{Allowance, Executor, allowances::clamp_quantity},
-    state::{Household, MemberChange, Usage},
+    state::{ChangeId, Household, MemberChange, Usage},
 };
 
 impl Executor<'_> {
@@ -22,7 +22,7 @@ impl Executor<'_> {
     }
 
     /// Returns whether a late issue of `quantity` to `household` on `date` exceeds the present allowance of any
-    /// household that bears a part of it, or `None` if no persons have moved.
+    /// household that bears a part of it, or `None` if no persons have moved. Only rule version 4 needs it.
     pub fn is_family_overdrawn(
         &self,
         household: &Household,
@@ -67,16 +67,16 @@ impl Executor<'_> {
         changes.filter_map(|change| Some(change.get_next_ordinal(household.first_card?))).max()
     }
 
-    /// Returns whether `usage` of the household with `first_card` precedes `change` of that household. A late issue of the
-    /// same date does, and an offline issue does unless its depot had received the change.
+    /// Returns whether `usage` of the household with `first_card` precedes the change `id` of that household. A late issue
+    /// of the same date does, unless it has a position.
     pub(in crate::rules) fn precedes_change(
         &self,
         first_card: CardNumber,
         usage: &Usage,
-        change: &MemberChange,
+        (id, change): (ChangeId, &MemberChange),
     ) -> bool {
-        if let Some(base_height) = usage.base_height {
-            return change.height > base_height.into();
+        if let Some(is_earlier) = usage.precedes_move(id, change.height) {
+            return is_earlier;
         }
         let next_ordinal = change.get_next_ordinal(first_card);
         let (ordinal, date) = (usage.get_last_ordinal().unwrap_or(u16::MAX), self.get_change_date(change));

@@ -6,8 +6,8 @@ use crate::{
     CardNumber, Date, ItemIndex, MAX_OFFLINE_DAYS,
     rules::Executor,
     state::{
-        ChangeId, ChangeLink, Departure, Household, HouseholdStatus, LastMove, MemberChange, MergedHousehold,
-        NextChangeId, ProvisionalChange, ReopenedCard, SettledChange,
+        ChangeAcceptance, ChangeId, ChangeLink, Departure, Household, HouseholdStatus, LastMove, MemberChange,
+        MergedHousehold, NextChangeId, ProvisionalChange, SettledChange,
     },
 };
 
@@ -52,6 +52,9 @@ impl Executor<'_> {
         self.transaction.put((), &NextChangeId(id + 1));
         self.charge_card_quota_of(change.depot);
         self.hold_moved_members(id, change);
+        if let Some(date) = self.get_acceptance_date().filter(|&it| it < change.date && change.departure.is_some()) {
+            self.transaction.put(id, &ChangeAcceptance(date));
+        }
         for first_card in change.iter_households() {
             self.transaction.put(get_link_id(first_card, id), &ChangeLink);
             if change.departure.is_none() {
@@ -78,6 +81,9 @@ impl Executor<'_> {
 
     fn unlink_change(&mut self, id: ChangeId, change: &MemberChange) {
         change.iter_households().for_each(|card| self.transaction.delete::<ChangeLink>(get_link_id(card, id)));
+        if self.has_version_5_rules() {
+            self.transaction.delete::<ChangeAcceptance>(id);
+        }
         self.release_card_quota(change.depot);
     }
 
@@ -104,12 +110,12 @@ impl Executor<'_> {
     }
 
     /// Returns the earliest date of a change that a kept offline issue or overdraw of `item` may precede, if any may exist.
-    pub(super) fn find_offline_change_start(&self, item: ItemIndex) -> Option<Date> {
+    pub(in crate::rules) fn find_offline_change_start(&self, item: ItemIndex) -> Option<Date> {
         let subtract_period = |date: Date| self.get_period(item, date.subtract_days(1)).map_or(date, |it| it.start);
         // An overdraw is due up to two periods after its offline issue, whose depot had a state of an earlier date.
         let compute_start =
             || subtract_period(subtract_period(self.get_retention_start(item))).subtract_days(MAX_OFFLINE_DAYS);
-        self.get_offline_settings().has_ever_been_enabled().then(compute_start)
+        self.may_have_overdraws().then(compute_start)
     }
 
     pub fn get_change_date(&self, change: &MemberChange) -> Date {
@@ -131,15 +137,14 @@ impl Executor<'_> {
     }
 
     /// Returns the present card of the household in which the persons of `card` lived on `date`: another one if all of them
-    /// had left by then.
+    /// had left by then. Only rule version 4 needs it.
     pub fn follow_members(&self, mut card: CardNumber, date: Date) -> CardNumber {
         let mut min_id = 0;
         while let Some(household) = self.get_household(card).filter(|it| it.get_size() == 0 || !it.is_registered())
             && let Some(first_card) = household.first_card
             && let Some((id, change, _)) = self.iter_changes(first_card).last()
-            && change.departure.is_some_and(|it| (it.source, it.remaining_size) == (first_card, 0))
+            && change.empties_household(first_card)
             && id >= min_id
-            && self.transaction.get(first_card).is_none_or(|ReopenedCard(first_id)| id >= first_id)
             && self.get_change_date(&change) < date
             && let Some((target, _)) = self.find_former_holder(change.target)
         {

@@ -24,6 +24,10 @@ pub(in crate::rules) struct Account {
     pub household: Household,
     pub own: Allowance,
     pub overdraws: Vec<Overdraw>,
+    /// For each of its usages in the period, its index and the end indexes of the stages by whose end it was collected.
+    usage_stages: Vec<(usize, Vec<usize>)>,
+    /// By the end index of each of its stages, the sum of those usages.
+    usage_sums: BTreeMap<usize, i128>,
 }
 
 /// What persons have brought to one household and taken from it.
@@ -39,8 +43,6 @@ pub(super) struct Carried {
 pub(in crate::rules) struct Family {
     pub item: ItemIndex,
     pub period: Range<Date>,
-    /// Collections and moves from this date on are ignored.
-    end_date: Date,
     /// By first card.
     pub accounts: BTreeMap<CardNumber, Account>,
     /// In order of execution.
@@ -76,7 +78,26 @@ impl Family {
         first_id..=self.moves.get(stage.end_index).map_or(ChangeId::MAX, |it| it.id)
     }
 
-    pub(super) fn get_last_stage(&self, first_card: CardNumber) -> Stage {
+    /// Returns the size that the target of the move with `index` had before it, if a later move undoes that one.
+    fn find_size_before_undone_arrival(&self, index: usize) -> Option<i64> {
+        let Move { id, change: MemberChange { target, .. }, .. } = self.moves[index];
+        let last_index = self.moves.iter().rposition(|it| it.departure.undone_id == Some(id))?;
+        let departures = self.moves[index..=last_index].iter().map(|it| {
+            i64::from(it.change.size)
+                * (i64::from(it.departure.source == target) - i64::from(it.change.target == target))
+        });
+        Some((i64::from(self.moves[last_index].departure.remaining_size) + departures.sum::<i64>()).max(0))
+    }
+
+    /// Iterates over the household's usages in the period up to the end of `stage`, with their indexes.
+    pub(super) fn iter_preceding_usages(&self, stage: Stage) -> impl Iterator<Item = (usize, &Usage)> {
+        self.accounts.get(&stage.first_card).into_iter().flat_map(move |account| {
+            let usages = account.usage_stages.iter().filter(move |(_, it)| it.binary_search(&stage.end_index).is_ok());
+            usages.map(|&(index, _)| (index, &account.household.usages[index]))
+        })
+    }
+
+    pub fn get_last_stage(&self, first_card: CardNumber) -> Stage {
         Stage { first_card, end_index: self.moves.len() }
     }
 }
@@ -85,6 +106,21 @@ impl Executor<'_> {
     /// Returns the family of `household`, which replaces the stored one with `first_card`, in the period of `date`. It is
     /// `None` if `item` has no limit.
     pub(in crate::rules) fn load_family(
+        &self,
+        (first_card, household): (CardNumber, &Household),
+        item: ItemIndex,
+        date: Date,
+        end_date: Date,
+    ) -> Option<Family> {
+        let mut family = self.load_accounts((first_card, household), item, date, end_date)?;
+        if self.has_version_5_rules() && family.accounts.values().any(|account| account.own.has_redated_usage) {
+            self.assign_advances((first_card, household), &mut family);
+        }
+        Some(family)
+    }
+
+    /// As [`Self::load_family`], but with the advances that each household's own collections imply.
+    pub(super) fn load_accounts(
         &self,
         (first_card, household): (CardNumber, &Household),
         item: ItemIndex,
@@ -104,10 +140,37 @@ impl Executor<'_> {
                 && let Some(household) = (card == first_card).then(|| household.clone()).or_else(find_stored)
             {
                 let own = self.get_own_allowance(&household, item, date, end_date)?;
-                accounts.insert(card, Account { overdraws: self.list_overdraws(&household, item), household, own });
+                let overdraws = self.list_overdraws(&household, item);
+                let (usage_stages, usage_sums) =
+                    self.order_usages((card, &household), &moves, item, period.start..end_date);
+                accounts.insert(card, Account { household, own, overdraws, usage_stages, usage_sums });
             }
         }
-        Some(Family { item, period, end_date, accounts, moves })
+        Some(Family { item, period, accounts, moves })
+    }
+
+    /// Returns the fields of an [`Account`] that order the household's usages of `item` within `dates` against `moves`.
+    fn order_usages(
+        &self,
+        (first_card, household): (CardNumber, &Household),
+        moves: &[Move],
+        item: ItemIndex,
+        dates: Range<Date>,
+    ) -> (Vec<(usize, Vec<usize>)>, BTreeMap<usize, i128>) {
+        let is_own = |&index: &usize| moves[index].change.iter_households().any(|card| card == first_card);
+        let end_indexes = Vec::from_iter((0..moves.len()).filter(is_own).chain([moves.len()]));
+        let (mut usage_stages, mut sums) = (Vec::new(), vec![0; moves.len() + 1]);
+        for (usage_index, usage) in household.usages.iter().enumerate() {
+            if usage.item == item && dates.contains(&self.settings.correct_date(usage)) {
+                let precedes_end = |&index: &usize| {
+                    moves.get(index).is_none_or(|end| self.precedes_change(first_card, usage, (end.id, &end.change)))
+                };
+                let indexes = Vec::from_iter(end_indexes.iter().copied().filter(precedes_end));
+                indexes.iter().for_each(|&index| sums[index] += i128::from(usage.quantity));
+                usage_stages.push((usage_index, indexes));
+            }
+        }
+        (usage_stages, end_indexes.into_iter().map(|index| (index, sums[index])).collect())
     }
 
     /// Returns what counts against the members of the household at the end of `stage`. It is negative only between the
@@ -130,6 +193,7 @@ impl Executor<'_> {
         }
         let share = self.catalog.get_item(family.item).and_then(|item| item.household_limit).unwrap_or(0);
         let (mut totals, mut quantities) = (BTreeMap::<_, Carried>::new(), BTreeMap::<ChangeId, u64>::new());
+        let mut excesses = BTreeMap::<ChangeId, u64>::new();
         for (end_index, Move { id, change, departure }) in family.moves[..move_count].iter().enumerate() {
             let source = totals.entry(departure.source).or_default();
             let stage = Stage { first_card: departure.source, end_index };
@@ -143,11 +207,21 @@ impl Executor<'_> {
                 // Persons who go back take what they had brought, or more if those who stay could not bear the rest.
                 Some(undone_id) => {
                     let brought_quantity = quantities.get(&undone_id).copied().unwrap_or(0);
-                    brought_quantity.min(used).max(used.saturating_sub(share * u64::from(departure.remaining_size)))
+                    let excess = excesses.get(&undone_id).filter(|_| departure.remaining_size > 0);
+                    let kept_quantity =
+                        (share * u64::from(departure.remaining_size)).saturating_add(*excess.unwrap_or(&0));
+                    brought_quantity.min(used).max(used.saturating_sub(kept_quantity))
                 }
             };
             source.quantity_out = source.quantity_out.saturating_add(quantity);
             let target = totals.entry(change.target).or_default();
+            // An excess that a household has before an arrival stays with it if that is undone.
+            if self.has_version_5_rules()
+                && let Some(size) = family.find_size_before_undone_arrival(end_index)
+            {
+                let used = self.add_own_charges(family, Stage { first_card: change.target, end_index }, *target);
+                excesses.insert(*id, clamp_quantity(used - i128::from(share) * i128::from(size)));
+            }
             target.quantity_in = target.quantity_in.saturating_add(quantity);
             quantities.insert(*id, quantity);
         }
@@ -158,25 +232,11 @@ impl Executor<'_> {
     pub(super) fn add_own_charges(&self, family: &Family, stage: Stage, carried: Carried) -> i128 {
         let Some(account) = family.accounts.get(&stage.first_card) else { return 0 };
         let end = family.moves.get(stage.end_index);
-        let usages = self.iter_preceding_usages(family, stage).map(|(_, usage)| i128::from(usage.quantity));
         let overdraws = account.overdraws.iter().filter(|it| end.is_none_or(|end| it.first_change_id <= end.id));
         let is_in_period = end.is_none_or(|end| self.get_latest_date(&end.change) >= family.period.start);
-        usages.chain(overdraws.map(|overdraw| overdraw.get_charge(&family.period))).sum::<i128>()
+        account.usage_sums[&stage.end_index]
+            + overdraws.map(|overdraw| overdraw.get_charge(&family.period)).sum::<i128>()
             + i128::from(if is_in_period { account.own.advance } else { 0 })
             + (i128::from(carried.quantity_in) - i128::from(carried.quantity_out))
-    }
-
-    /// Iterates over the household's usages in the period up to the end of `stage`, with their indexes.
-    pub(super) fn iter_preceding_usages<'a>(
-        &'a self,
-        family: &'a Family,
-        Stage { first_card, end_index }: Stage,
-    ) -> impl Iterator<Item = (usize, &'a Usage)> {
-        let usages = family.accounts.get(&first_card).into_iter().flat_map(|it| it.household.usages.iter().enumerate());
-        usages.filter(move |(_, usage)| {
-            usage.item == family.item
-                && (family.period.start..family.end_date).contains(&self.settings.correct_date(usage))
-                && family.moves.get(end_index).is_none_or(|end| self.precedes_change(first_card, usage, &end.change))
-        })
     }
 }

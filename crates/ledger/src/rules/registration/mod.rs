@@ -1,5 +1,6 @@
 //! Registration at the depot: supervisors register, split and merge households, and officers review that.
 
+mod advances;
 mod carry_over;
 mod changes;
 mod family;

@@ -55,6 +55,9 @@ impl Executor<'_> {
             if change.is_new_card {
                 self.release_card_quota(change.depot);
             }
+            if change.is_new_card && self.has_version_5_rules() && !self.settings.is_register_choice_made {
+                self.set_register_required(true);
+            }
             self.settle_change(id, &change);
         }
         Ok(())

@@ -12,7 +12,7 @@ const MIN_LONG_NUMBER: u8 = 248;
 const DEPOT_CHANGE: u8 = 1;
 const DATE_CHANGE: u8 = 2;
 const RARE_CHANGE: u8 = 4;
-const BASE_HEIGHT_CHANGE: u8 = 16;
+const POSITION_CHANGE: u8 = 16;
 /// In place of a change mask, ends the usages.
 const END_MARKER: u8 = 8;
 
@@ -33,7 +33,7 @@ enum Field {
     DelayDays,
     Epoch,
     Ordinal,
-    BaseHeight,
+    Position,
 }
 
 /// Returns whether `key` is in the table of [`CardRecord`].
@@ -57,7 +57,7 @@ fn get_change_mask(usage: &Usage, previous: &Usage) -> u8 {
     (u8::from(usage.collection.depot != previous.collection.depot) * DEPOT_CHANGE)
         | (u8::from(usage.collection.date != previous.collection.date) * DATE_CHANGE)
         | (u8::from(!is_common) * RARE_CHANGE)
-        | (u8::from(usage.base_height.is_some()) * BASE_HEIGHT_CHANGE)
+        | (u8::from(usage.position.is_some()) * POSITION_CHANGE)
 }
 
 /// Describes both directions at once: a decoder ignores the values that its methods take. They return `None` unless
@@ -124,7 +124,7 @@ impl<Coder: BitCoder> HouseholdCoder<'_, Coder> {
         household: &Household,
         visit_context: u32,
     ) -> Option<Usage> {
-        let mut coded = Usage { delay_days: 0, ordinal: Some(0), base_height: None, ..*previous };
+        let mut coded = Usage { delay_days: 0, ordinal: Some(0), position: None, ..*previous };
         if mask & DEPOT_CHANGE != 0 {
             coded.collection.depot = self.code_number(Field::Depot, [0; _], usage.collection.depot)?;
         }
@@ -152,8 +152,8 @@ impl<Coder: BitCoder> HouseholdCoder<'_, Coder> {
             coded.epoch = self.code_number(Field::Epoch, [0; _], usage.epoch)?;
             coded.ordinal = self.code_option(Field::Ordinal, usage.ordinal)?;
         }
-        if mask & BASE_HEIGHT_CHANGE != 0 {
-            coded.base_height = Some(self.code_number(Field::BaseHeight, [0; _], usage.base_height.unwrap_or(0))?);
+        if mask & POSITION_CHANGE != 0 {
+            coded.position = Some(self.code_number(Field::Position, [0; _], usage.position.unwrap_or(0))?);
         }
         Some(coded)
     }
@@ -212,14 +212,14 @@ mod tests {
 
     fn generate_usage() -> impl Strategy<Value = Usage> {
         (prop::array::uniform6(generate_number()), prop::array::uniform2(prop::option::of(generate_number()))).prop_map(
-            |([item, quantity, depot, days, delay_days, epoch], [ordinal, base_height])| Usage {
+            |([item, quantity, depot, days, delay_days, epoch], [ordinal, position])| Usage {
                 item: item as u16,
                 quantity,
                 collection: Collection { depot: depot as u16, date: Date::from_epoch_days(days as u16) },
                 delay_days: delay_days as u16,
                 epoch: epoch as u32,
                 ordinal: ordinal.map(|ordinal| ordinal as u32),
-                base_height: base_height.map(|height| height as u32),
+                position: position.map(|height| height as u32),
             },
         )
     }

@@ -203,7 +203,9 @@ fn rule_version_3_gives_a_wrong_stock_after_late_receipts_and_write_offs() {
     let wrong_count = (0..50).filter(|&seed| is_wrong(profile, seed)).count();
     println!("{wrong_count} of 50 histories are wrong");
     assert!(wrong_count > 25, "{wrong_count}");
-    for profile in [Profile { late_probability: 0.0, ..profile }, Profile { rule_version: 4, ..profile }] {
+    for profile in
+        [Profile { late_probability: 0.0, ..profile }, Profile { rule_version: ORDINARY.rule_version, ..profile }]
+    {
         assert_eq!((0..50).filter(|&seed| History::new(seed, profile).run_rounds().is_err()).count(), 0);
     }
 }

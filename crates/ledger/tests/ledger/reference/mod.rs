@@ -33,6 +33,8 @@ struct Comparison {
     movement_sums: BTreeMap<(u16, u16), i64>,
     /// The kinds and operations that were applied.
     applied_names: BTreeSet<&'static str>,
+    /// Whether the last entry has deferred an excess. The model defers none, so such an entry is reversed at once.
+    is_overdrawn: bool,
 }
 
 impl Comparison {
@@ -73,6 +75,7 @@ impl Comparison {
             generator,
             movement_sums,
             applied_names: BTreeSet::new(),
+            is_overdrawn: false,
         };
         comparison.commit_operation(
             serde_json::from_value(json!({"update": {"set_registration": {"is_enabled": true}}})).unwrap(),
@@ -147,11 +150,14 @@ impl Comparison {
 
     /// Submits `entry`, and sometimes checks that an immediate reversal restores everything.
     fn submit_and_reverse(&mut self, depot: u16, entry: &Entry) {
-        // A household that was over its limit passes the excess to those who go back, so the model checks that reversal.
         let is_reversed = matches!(entry, Entry::CorrectExpiry(_)) || self.generator.rng.random_bool(0.2);
+        let may_be_reversed = is_reversed || matches!(entry, Entry::LateIssue(_));
         let (expected_views, sequence) =
-            (is_reversed.then(|| self.get_views()), self.fixture.ledger.get_next_sequence(depot));
-        if self.submit_entry(depot, entry) && is_reversed && !matches!(entry, Entry::Reverse(_) | Entry::Message(_)) {
+            (may_be_reversed.then(|| self.get_views()), self.fixture.ledger.get_next_sequence(depot));
+        if self.submit_entry(depot, entry)
+            && (is_reversed || self.is_overdrawn)
+            && !matches!(entry, Entry::Reverse(_) | Entry::Message(_))
+        {
             let is_applied = self
                 .submit_entry(depot, &Entry::Reverse(Reverse { sequence, reason: None, ignores_later_counts: false }));
             if !matches!(entry, Entry::Household(_)) {
@@ -257,7 +263,8 @@ impl Comparison {
         let coordinators = self.model.coordinators.iter().copied().filter(|depot| self.model.members.contains(depot));
         assert_eq!(ledger.list_coordinators(), Vec::from_iter(coordinators), "{step}");
         self.compare_stock(step);
-        self.generator.cards.iter().for_each(|&card| self.compare_household(card, step));
+        self.is_overdrawn = execution.movements.iter().any(|movement| movement.kind == MovementKind::OverAllowance);
+        self.generator.cards.iter().filter(|_| !self.is_overdrawn).for_each(|&card| self.compare_household(card, step));
         outcome.is_applied()
     }
 

@@ -53,7 +53,12 @@ impl Model {
             }
             Operation::SetRecipient(recipient) => self.catalog.recipients[0] = recipient,
             Operation::SetLateIssues(policy) => self.catalog.late_issues = policy,
-            Operation::SetRegisterRequired(is_required) => self.is_register_required = is_required,
+            Operation::SetRegisterRequired(is_required) => {
+                if is_required && !self.is_register_required {
+                    self.register_date = self.date;
+                }
+                self.is_register_required = is_required;
+            }
             Operation::RegisterHouseholds(registrations) => {
                 for registration in registrations {
                     require(self.find_former_holder(registration.card, self.date).is_none())?;
@@ -61,12 +66,13 @@ impl Model {
                     let household = &mut self.households[index];
                     require(household.size != Some(0) || registration.size == 0)?;
                     household.set_size(registration.size, nonce)?;
-                    household.home_depot = registration.home_depot.or(household.home_depot);
+                    household.set_home_depot(registration.home_depot.or(household.home_depot), self.date);
                 }
             }
             Operation::ClearHomeDepot { card } => {
                 let index = self.find_household(card)?;
-                self.households[index].home_depot.take()?;
+                self.households[index].home_depot?;
+                self.households[index].set_home_depot(None, self.date);
             }
             Operation::RestoreAllowance { card, item } => {
                 let (index, item) = (self.find_household(card)?, self.catalog.find_item(&item)?);
@@ -155,7 +161,7 @@ impl Model {
                 let index = self.ensure_household(card);
                 let household = &mut self.households[index];
                 size.map_or(household.size.map(drop), |size| household.set_size(size, nonce))?;
-                household.home_depot = home_depot.or(household.home_depot);
+                household.set_home_depot(home_depot.or(household.home_depot), self.date);
             }
             Operation::Update(Update::SetRegistration { is_enabled, daily_count, max_size }) => {
                 let policy = &mut self.registration;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use slotledger_ledger::{Card, ChangeReference, Collection, Date, Entry, HouseholdEntry};
+use slotledger_ledger::{Card, ChangeReference, Date, HouseholdEntry};
 
 use super::model::{Model, require};
 
@@ -19,7 +19,9 @@ pub struct Change {
     is_new_card: bool,
     undone_index: Option<usize>,
     confirming_nonce: Option<u64>,
-    /// The depots and sequence numbers of the source's issues so far.
+    /// The size of `target` before the change.
+    old_target_size: u8,
+    /// The depots and sequence numbers of both households' issues so far.
     earlier_issues: BTreeSet<(u16, u64)>,
 }
 
@@ -75,14 +77,16 @@ impl Model {
 
     /// Takes `size` persons from `source`.
     fn create_change(&mut self, entry_id: (u16, u64), source: Option<usize>, target: usize, size: u8) -> Change {
-        let (mut remaining_size, mut earlier_issues) = (0, BTreeSet::new());
+        let mut remaining_size = 0;
         if let Some(household) = source.map(|index| &mut self.households[index]) {
             let old_size = household.size.unwrap();
             remaining_size = old_size.saturating_sub(size);
             household.size = Some(remaining_size);
             household.is_merged |= old_size > 0 && remaining_size == 0;
-            earlier_issues.extend(household.collections.iter().map(|(sequence, _, it)| (it.depot, *sequence)));
         }
+        let collections = source.into_iter().chain([target]).flat_map(|index| &self.households[index].collections);
+        let earlier_issues = BTreeSet::from_iter(collections.map(|(sequence, _, it)| (it.depot, *sequence)));
+        let old_target_size = self.households[target].size.unwrap_or(0).saturating_sub(size);
         let (date, is_provisional, is_new_card, undone_index) = (self.date, true, false, None);
         Change {
             entry_id,
@@ -95,6 +99,7 @@ impl Model {
             is_new_card,
             undone_index,
             confirming_nonce: None,
+            old_target_size,
             earlier_issues,
         }
     }
@@ -103,20 +108,26 @@ impl Model {
     pub fn compute_used(&self, item: u16) -> Vec<u64> {
         let share = self.catalog.items[usize::from(item)].household_limit.unwrap_or(0);
         let mut used = Vec::from_iter(self.households.iter().map(|household| self.get_usage(household, item).0));
-        let mut carried = BTreeMap::new();
+        let (mut carried, mut excesses) = (BTreeMap::new(), BTreeMap::new());
         for (index, change) in self.changes.iter().enumerate() {
             let Some(source) = change.source else { continue };
-            let is_later = |sequence: u64, Collection { depot, date }| {
-                let is_late = matches!(self.entries.get(&(depot, sequence)), Some((Entry::LateIssue(_), _)));
-                !(change.earlier_issues.contains(&(depot, sequence)) || is_late && date <= change.date)
+            let is_later = |entry_id| match self.late_positions.get(&entry_id) {
+                Some(&position) => position > index,
+                None => !change.earlier_issues.contains(&entry_id),
             };
-            let mut later = self.households[source].clone();
-            later.collections.retain(|&(sequence, _, collection)| is_later(sequence, collection));
-            let shared = used[source] - self.get_usage(&later, item).0;
+            let [shared, target_used] = [source, change.target].map(|household_index| {
+                let mut later = self.households[household_index].clone();
+                later.collections.retain(|&(sequence, _, collection)| is_later((collection.depot, sequence)));
+                used[household_index] - self.get_usage(&later, item).0
+            });
+            excesses.insert(index, target_used.saturating_sub(share * u64::from(change.old_target_size)));
             let [size, remaining_size] = [change.size, change.remaining_size].map(u64::from);
             let quantity = match change.undone_index {
                 None => (shared * size).div_ceil(size + remaining_size),
-                Some(index) => shared.min(carried[&index]).max(shared.saturating_sub(share * remaining_size)),
+                Some(index) => {
+                    let kept_quantity = share * remaining_size + if remaining_size > 0 { excesses[&index] } else { 0 };
+                    shared.min(carried[&index]).max(shared.saturating_sub(kept_quantity))
+                }
             };
             used[source] -= quantity;
             used[change.target] += quantity;
@@ -134,15 +145,34 @@ impl Model {
         moves.any(|change| includes_provisional && change.is_provisional || change.confirming_nonce >= Some(nonce))
     }
 
-    /// Returns the household in which the persons of the one with `index` lived on `date`.
-    pub fn follow_members(&self, index: usize, date: Date) -> usize {
-        let mut changes = self.changes.iter().filter(|it| it.source == Some(index) || it.target == index);
-        let departure =
-            changes.next_back().filter(|it| (it.source, it.remaining_size) == (Some(index), 0) && it.date < date);
-        match departure.filter(|_| self.households[index].size.is_none_or(|size| size == 0)) {
-            Some(change) => self.follow_members(change.target, date),
-            None => index,
+    /// Returns the household that got goods on the card of the one with `index` on `date`, and the index of the first change
+    /// that may follow that. The goods follow the changes below `first_position`, and precede those of `date` if they can.
+    pub fn locate_handover(&self, index: usize, date: Date, first_position: usize) -> (usize, usize) {
+        let changes = self.changes.iter().enumerate().filter(|(_, it)| it.source == Some(index) || it.target == index);
+        let (mut position, mut destination) = (0, None);
+        for (change_index, change) in changes {
+            let is_vacant = change.target == index && (change.is_new_card || destination.is_some());
+            let is_earlier = change_index < first_position || change.date < date;
+            match change.source {
+                None => destination = None,
+                Some(_) if !is_earlier && !(is_vacant && (change.date == date || destination.is_none())) => {
+                    let destination = destination.filter(|_| is_vacant);
+                    return destination.map_or((index, position), |it| self.locate_handover(it, date, position));
+                }
+                Some(source) => {
+                    position = change_index + 1;
+                    destination = ((source, change.remaining_size) == (index, 0)).then_some(change.target);
+                }
+            }
         }
+        let destination = destination.filter(|_| self.households[index].size.is_none_or(|size| size == 0));
+        destination.map_or((index, position), |target| self.locate_handover(target, date, position))
+    }
+
+    pub fn has_later_move(&self, index: usize, position: usize) -> bool {
+        self.changes[position..]
+            .iter()
+            .any(|it| it.source.is_some() && (it.source == Some(index) || it.target == index))
     }
 
     pub fn has_provisional_persons(&self, index: usize) -> bool {
@@ -210,7 +240,7 @@ impl Model {
                 let household = &mut self.households[target];
                 let is_suspended = present_size == 0 || suspends_cards && indexes.contains(&index);
                 (household.size, household.is_merged) = (is_suspended.then_some(0), false);
-                household.home_depot = household.home_depot.filter(|_| is_suspended);
+                household.set_home_depot(household.home_depot.filter(|_| is_suspended), self.date);
             }
         }
     }

@@ -85,7 +85,7 @@ fn changes_among_related_households_are_bounded_until_they_expire() {
     }
     let outcomes = fixture.submit_request(1, create_split(1, 3, 1)).outcomes;
     assert_eq!(outcomes, [Outcome::Rejected(Rejection::TooManyHouseholdChanges(32))]);
-    fixture.advance_days(50);
+    fixture.advance_days(140);
     fixture.assert_rejected(1, create_split(1, 3, 1), "too_many_household_changes");
     let full_size = fixture.ledger.to_snapshot().len();
     fixture.apply_operation(json!({"confirm_households": fixture.list_changes(&[1, 2])}));
