@@ -98,6 +98,9 @@ impl Executor<'_> {
             return Err(Rejection::TooManyReplacements(*replacement_count));
         }
         let new_id = self.ensure_card_id(new_card);
+        if let Some(former_household) = self.get_household(new_id).filter(|_| self.has_version_5_rules()) {
+            self.delete_if_expired(new_id, former_household);
+        }
         if !matches!(self.transaction.get(new_id), None | Some(CardRecord::Withdrawn { .. })) {
             return Err(Rejection::CardInUse(new_card));
         }

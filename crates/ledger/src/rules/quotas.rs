@@ -106,15 +106,24 @@ impl Executor<'_> {
         let mut cards = parent.scan::<CardRecord>(cursor..=CardNumber::MAX).chain(wrapped_cards);
         for (card, record) in cards.by_ref().take(entry_count * COLLECTED_CARDS_PER_ENTRY) {
             if let Some(household) = self.read_household(record)
-                && let HouseholdStatus::Unregistered { sponsor } = household.status
-                && self.is_expired(card, household)
+                && !household.is_registered()
+                && !self.was_recently_registered(card)
             {
-                self.transaction.delete::<CardRecord>(card);
-                self.delete_household_history(card);
-                self.release_card_quota(sponsor);
+                self.delete_if_expired(card, household);
             }
         }
         self.globals.collection_cursor = cards.next().map_or(0, |(card, _)| card);
+    }
+
+    /// Deletes `household` of `card` if it is unregistered and its collections no longer matter.
+    pub fn delete_if_expired(&mut self, card: CardNumber, household: Household) {
+        if let HouseholdStatus::Unregistered { sponsor } = household.status
+            && self.is_expired(card, household)
+        {
+            self.transaction.delete::<CardRecord>(card);
+            self.delete_household_history(card);
+            self.release_card_quota(sponsor);
+        }
     }
 
     fn is_expired(&self, card: CardNumber, mut household: Household) -> bool {
@@ -124,6 +133,6 @@ impl Executor<'_> {
         }
         self.delete_expired_usages(card, &mut household);
         // A replaced card still leads to this record, which must not pass to another household.
-        household.usages.is_empty() && household.first_card.is_none() && !self.was_recently_registered(card)
+        household.usages.is_empty() && household.first_card.is_none()
     }
 }

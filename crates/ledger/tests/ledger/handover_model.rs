@@ -145,8 +145,13 @@ impl History {
         let size = self.rng.random_range(1..=source_size);
         let sum =
             self.households[&card][0] * size as u64 + self.households.get(&target).into_iter().flatten().sum::<u64>();
+        let text = format!("{size} person{} moved from card {card} to card {target}", if size == 1 { "" } else { "s" });
         let is_possible = if target_size == 0 { size < source_size } else { target_size + size <= MAX_SIZE };
-        if card == target || !is_possible || self.moves.len() >= 24 || !sum.is_multiple_of((target_size + size) as u64)
+        if card == target
+            || !is_possible
+            || self.moves.contains(&text)
+            || self.moves.len() >= 24
+            || !sum.is_multiple_of((target_size + size) as u64)
         {
             return None;
         }
@@ -158,8 +163,7 @@ impl History {
         self.households.entry(target).or_default().extend(persons);
         self.households.retain(|_, persons| !persons.is_empty());
         self.share_goods(target, 0);
-        self.moves
-            .push(format!("{size} person{} moved from card {card} to card {target}", if size == 1 { "" } else { "s" }));
+        self.moves.push(text);
         Some(self.commit_in_both(depot, &json!({"kind": kind, "household": card, "new_card": target, "size": size})))
     }
 

@@ -19,13 +19,15 @@ pub(in crate::rules) struct Move {
     pub departure: Departure,
 }
 
+/// For each usage of a household in the period, its index and the end indexes of the stages by whose end it was collected.
+type UsageStages = Vec<(usize, Vec<usize>)>;
+
 /// What one household has collected itself.
 pub(in crate::rules) struct Account {
     pub household: Household,
     pub own: Allowance,
     pub overdraws: Vec<Overdraw>,
-    /// For each of its usages in the period, its index and the end indexes of the stages by whose end it was collected.
-    usage_stages: Vec<(usize, Vec<usize>)>,
+    usage_stages: UsageStages,
     /// By the end index of each of its stages, the sum of those usages.
     usage_sums: BTreeMap<usize, i128>,
 }
@@ -156,7 +158,7 @@ impl Executor<'_> {
         moves: &[Move],
         item: ItemIndex,
         dates: Range<Date>,
-    ) -> (Vec<(usize, Vec<usize>)>, BTreeMap<usize, i128>) {
+    ) -> (UsageStages, BTreeMap<usize, i128>) {
         let is_own = |&index: &usize| moves[index].change.iter_households().any(|card| card == first_card);
         let end_indexes = Vec::from_iter((0..moves.len()).filter(is_own).chain([moves.len()]));
         let (mut usage_stages, mut sums) = (Vec::new(), vec![0; moves.len() + 1]);
