@@ -13,7 +13,7 @@ use crate::{
 
 /// Returns the date of an entry that a depot accepts after `ledger`.
 fn get_acceptance_date(ledger: &Ledger, history: &(impl DepotHistory + ?Sized)) -> Date {
-    history.get_depot_date().map_or(ledger.date(), |date| date.max(ledger.date()))
+    history.get_request_time().local_date.map_or(ledger.date(), |date| date.max(ledger.date()))
 }
 
 impl QueuePreview {

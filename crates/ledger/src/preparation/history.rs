@@ -56,11 +56,6 @@ pub trait DepotHistory {
         end_sequence: u64,
         visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
     ) -> Result<bool, Self::Error>;
-
-    /// Returns the depot's own date, if that may differ from the ledger's.
-    fn get_depot_date(&self) -> Option<Date> {
-        None
-    }
 }
 
 /// A complete history, oldest first.

@@ -50,10 +50,6 @@ impl<S: Store> DepotHistory for Context<'_, S> {
         self.request_time
     }
 
-    fn get_depot_date(&self) -> Option<slotledger_ledger::Date> {
-        self.view.local_date
-    }
-
     fn visit_entries(
         &self,
         end_sequence: u64,
