@@ -14,6 +14,10 @@ deleted: the other members must make the new quorum alone, as the manual has alw
 
 **Rejected.** Letting resumed depots enter as a wave would tie each resumption to whatever wave is being installed.
 
+**What remains.** The commands check the running quorum when officers approve, and the ledger cannot when a scheduled change comes due. Two remedies
+are untried: refusing to schedule changes of members, or letting them wait for the members' readiness reports as a wave does.
+`scheduled_suspension_leaves_a_running_quorum` is its expected failure.
+
 **Tests.** `wave_leaves_a_ledger_that_had_a_spare_member_with_one` (every size up to 16), `wave_that_is_wholly_ready_enters_a_ledger_without_a_spare_member`,
 `resumption_that_needs_the_resumed_node_is_refused`.
 

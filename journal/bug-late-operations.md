@@ -10,6 +10,7 @@
 | A scheduled `set-officers` made a key valid again that officers had revoked meanwhile. | A change of officers dropped only pending publications. | It also drops the lists that were scheduled before it. |
 | A pending `undo-depots` would undo the honest work of a depot that had since returned (from reading). | Its subject overlapped no change of members. | It is outdated then. |
 | The suspension of a lost card hit the card that had replaced it meanwhile. | A suspension follows replacements, so that a family cannot evade it, and the text named only the old card. | `SuspendCard` is rejected once its card is replaced. A scheduled suspension, or one of a card that is replaced already, still follows the household, and its text says so. |
+| `replace-key` with the depot's present key applied, and the stolen node kept committing. | Nothing compared the keys. | It is rejected. |
 | An outdated `set-ration --per` was approved over a later cut of that ration. | `list_subjects` had a default arm, which took it for a ledger-wide setting. | Its subject is the item, and the match is exhaustive. |
 | The second operation of a scheduled proposal applied although the first was dropped. | A bundle was scheduled as independent operations. | A `ScheduledBundle` record remembers the result of the first. Reports read it too. |
 

@@ -107,6 +107,22 @@ fn resumption_that_needs_the_resumed_node_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a scheduled suspension leaves no running quorum")]
+fn scheduled_suspension_leaves_a_running_quorum() {
+    let mut cluster = TestCluster::start(7);
+    let due_height = cluster.get_client(0).get_status().unwrap().height + 20;
+    cluster.apply_operation("suspend", &format!("suspend-depots 5 6 --effective-height {due_height}"));
+    [3, 4].into_iter().for_each(|index| cluster.kill_node(index).unwrap());
+    let receipt = json!({"kind": "receive", "item": "rice", "quantity": 1});
+    let mut heights = (0..).map(|index| cluster.commit_entry(0, &format!("receipt-{index}"), &receipt).height);
+    heights.find(|&height| height >= Some(due_height - 1));
+    let committee: Value = cluster.get_client(0).read("/v1/committee", &[]).unwrap();
+    let running_count = [0, 1, 2, 5, 6].iter().filter(|&&index| committee["nodes"][index]["is_member"] == true).count();
+    let quorum = cluster.get_client(0).get_status().unwrap().quorum;
+    assert!(running_count >= quorum, "known bug: a scheduled suspension leaves no running quorum");
+}
+
+#[test]
 fn eviction_is_proposed_although_its_further_operation_would_be_dropped() {
     let cluster = TestCluster::start(5);
     let propose = |first_change: &[&str]| {

@@ -107,6 +107,14 @@ impl Executor<'_> {
             return Err(CommitteeError::NotMember(*depot).into());
         }
         let committee = operation.derive_committee(&self.committee)?;
+        if let Operation::ReplaceKey { depot, .. } = operation
+            && self.has_version_5_rules()
+            && committee.public_keys() == self.committee.public_keys()
+        {
+            return Err(AdminError::Invalid(format!(
+                "that is the present key of depot {depot}; name the new node's key"
+            )));
+        }
         if !self.has_legacy_rules() && committee.public_keys() != self.committee.public_keys() {
             check_no_negation(committee.public_keys(), "depot")?;
         }

@@ -311,6 +311,14 @@ fn depot_cannot_publish_its_own_eviction() {
 }
 
 #[test]
+fn key_is_not_replaced_by_itself() {
+    let mut fixture = Fixture::new();
+    let (key, rotation) = (ProvenKey::new(&create_key(3)), seal_link_key(fixture.ledger.committee()));
+    let error = fixture.submit_operation(Operation::ReplaceKey { depot: 3, key, rotation }).unwrap_err();
+    assert!(error.contains("present key of depot 3"), "{error}");
+}
+
+#[test]
 fn all_members_open_one_key_whichever_envelopes_are_false() {
     let rotation = json!(seal_link_key(Fixture::new().ledger.committee()));
     let other_rotation =
