@@ -25,6 +25,8 @@ const MAX_RESUMPTION_TIME: Duration = Duration::from_secs(30);
 /// depend on ration periods, lots and scheduled operations, so the date must not follow the host's.
 const UPGRADE_UNIX_S: i64 = 1_799_582_400;
 
+const OUTAGE: &str = "release-0.4.0/outage";
+
 /// A running copy of a directory in `tests/data`. Its processes' wall clock starts at [`UPGRADE_UNIX_S`].
 struct UpgradedCluster {
     _process: BackgroundProcess,
@@ -125,7 +127,7 @@ impl UpgradedCluster {
 
 #[test]
 fn archive_and_receipt_verify() {
-    for name in ["release-0.1.0/cluster", "commit-b405ee9/lock", "release-0.2.0/lock", "release-0.3.0/lock"] {
+    for name in ["release-0.1.0/cluster", "commit-b405ee9/lock", "release-0.2.0/lock", "release-0.3.0/lock", OUTAGE] {
         let cluster = UpgradedCluster::start(name);
         for file_name in ["ledger.archive", "receipt.json"] {
             cluster.run_command(&format!("verify {file_name} --genesis genesis.json"));
@@ -286,6 +288,38 @@ fn files_that_release_0_3_0_imported_are_not_booked_again() {
     assert_eq!(json!(client.get_balances(Some(0)).unwrap().content), expected_balances);
 }
 
+#[test]
+fn waiting_withdrawn_and_offline_entries_of_release_0_4_0_keep_their_meaning() {
+    let cluster = UpgradedCluster::start(OUTAGE);
+    let client = cluster.wait_for_latest_rules();
+    cluster.check_ids();
+    cluster.run_command("submit issue rice 7 --household 4 --id from-command --state-dir client");
+    let output = cluster.run_command("import imports/receipts.csv --source receipts --state-dir client");
+    assert!(output.contains("0 applied"), "{output}");
+    assert_eq!(get_stock(&client, 0, "rice"), 100_345 - 11 - 20 + 1000 - 13);
+    let get_used_rice = |card: u64| client.get_household(card.into()).unwrap().allowances[0].used;
+    assert_eq!([1, 2, 3, 4, 5, 55, 88].map(get_used_rice), [11, 20, 0, 20, 30, 10, 8]);
+    let is_reversed = |id| client.get_entry(id, 0).unwrap().unwrap().reversed_by.is_some();
+    assert_eq!(["waiting", "served", "withdrawn", "served-offline"].map(is_reversed), [false, true, true, false]);
+    let issue = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 3});
+    assert!(commit_entry(&client, "@0-after-upgrade", &issue).is_applied());
+}
+
+#[test]
+fn pending_and_scheduled_proposals_of_release_0_4_0_apply() {
+    let cluster = UpgradedCluster::start(OUTAGE);
+    let client = cluster.wait_for_latest_rules();
+    let get_view = || client.get_admin_view().ok().map(|reply| reply.content).filter(|view| view.scheduled.is_empty());
+    let view = wait_until("the scheduled operations are due", get_view);
+    assert_eq!(view.results.iter().find(|result| result.error.is_some()), None);
+    assert_eq!(view.wave.unwrap().joining_depots.len(), 3);
+    let id = cluster.expected["proposal_id"].as_str().unwrap();
+    cluster.run_command(&format!("admin approve {id} --secret-key officers/officer-1.key --yes"));
+    let catalog = client.get_catalog().unwrap();
+    let get_limit = |code| catalog.get_item(catalog.find_item(code).unwrap()).unwrap().household_limit;
+    assert_eq!(["beans", "oil"].map(get_limit), [Some(3000), Some(3000)]);
+}
+
 /// Starts all but the last node of the directory `name`.
 fn start_without_last_node(name: &str) -> (Cluster, TempDir) {
     let directory = copy_fixture(name);
@@ -322,7 +356,7 @@ fn ledger_of_release_0_2_0_waits_for_a_depot_that_is_off_until_it_is_named_absen
 
 #[test]
 fn ledger_of_each_release_reaches_the_latest_rules_under_load() {
-    for name in ["release-0.1.0/lock", "release-0.2.0/lock", "release-0.3.0/lock"] {
+    for name in ["release-0.1.0/lock", "release-0.2.0/lock", "release-0.3.0/lock", OUTAGE] {
         let cluster = UpgradedCluster::start(name);
         let receipt = json!({"kind": "receive", "item": "paracetamol", "quantity": 1});
         let run_depot = |index: usize| {
