@@ -44,6 +44,7 @@ fn a_disk_that_is_rolled_back_within_an_outage_serves_nobody_until_the_handovers
     deployment.stop_node(0);
     fs::remove_dir_all(&data_directory).unwrap();
     fs::rename(&backup_directory, &data_directory).unwrap();
+    fs::remove_file(deployment.get_path("0/node.unbooked")).unwrap();
     restart_depot(&mut deployment);
     expect_failure(issue_offline(&deployment, 1), "new or restored");
     expect_failure(run_as_supervisor(&deployment, "offline-counter open"), "new or restored");
@@ -136,10 +137,40 @@ fn a_handover_is_resent_only_once_the_ledger_has_its_date() {
     let mut deployment = start_deployment();
     serve_offline(&mut deployment, "2027-04-02");
     fs::remove_dir_all(deployment.get_path("0/data")).unwrap();
+    fs::remove_file(deployment.get_path("0/node.unbooked")).unwrap();
     deployment.start_nodes();
     expect_failure(deployment.run_command(0, CLERK, "offline-counter resend"), "the entry is dated 2027-04-02");
     deployment.set_today("2027-04-03");
     expect_success(deployment.run_command(0, CLERK, "offline-counter resend"));
     expect_success(deployment.run_command(0, SUPERVISOR, "offline-counter confirm-resent"));
     expect_failure(issue_whole_ration(&deployment, 1), "on 2 April");
+}
+
+#[test]
+fn a_handover_survives_the_loss_of_the_data_directory_and_of_its_device() {
+    let mut deployment = start_deployment();
+    serve_offline(&mut deployment, "2027-03-26");
+    fs::remove_dir_all(deployment.get_path("0/data")).unwrap();
+    deployment.start_nodes();
+    deployment.set_today("2027-03-27");
+    expect_success(deployment.run_command(0, SUPERVISOR, "offline-counter confirm-resent"));
+    expect_failure(issue_whole_ration(&deployment, 1), "on 26 March");
+    assert_eq!(get_stock(&deployment.connect(0, CLERK), 0, ITEM), 99_995);
+    assert!(!deployment.get_path("0/node.unbooked").exists());
+}
+
+#[test]
+fn a_resend_takes_the_answer_to_its_question() {
+    let mut deployment = start_deployment();
+    serve_offline(&mut deployment, "2027-03-26");
+    fs::remove_dir_all(deployment.get_path("0/data")).unwrap();
+    fs::remove_file(deployment.get_path("0/node.unbooked")).unwrap();
+    deployment.start_nodes();
+    deployment.set_today("2027-03-26");
+    deployment.submit_entry(0, SUPERVISOR, &format!("count {ITEM} 99995 --has-unbooked-documents true"));
+    expect_failure(deployment.run_command(0, CLERK, "offline-counter resend"), "--is-counted true");
+    expect_success(deployment.run_command(0, CLERK, "offline-counter resend --is-counted true"));
+    expect_success(deployment.run_command(0, SUPERVISOR, "offline-counter confirm-resent"));
+    expect_failure(issue_whole_ration(&deployment, 1), "on 26 March");
+    assert_eq!(get_stock(&deployment.connect(0, CLERK), 0, ITEM), 99_995);
 }

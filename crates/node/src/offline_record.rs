@@ -128,7 +128,8 @@ pub(crate) fn delete_record_unless_covered(
     let result = match File::open(&path).and_then(|file| read_content(&file)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         Ok(Some(content)) if position.is_some_and(|it| it.covers(content.get_position())) => Ok(()),
-        result => result.and_then(|_| std::fs::remove_file(&path)).and_then(|()| sync_parent_directory(&path)),
+        // An unreadable record shows nothing.
+        _ => std::fs::remove_file(&path).and_then(|()| sync_parent_directory(&path)),
     };
     result.map_err(|cause| OfflineRecordError { path, cause })
 }
@@ -148,7 +149,7 @@ fn get_record_path(secret_key_file: &Path) -> PathBuf {
     secret_key_file.with_extension("offline")
 }
 
-fn sync_parent_directory(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 

@@ -11,7 +11,7 @@ use crate::airtime_marker::set_airtime_marker;
 use crate::commit_log::CommitLog;
 use crate::error::NodeError;
 use crate::shared::Shared;
-use crate::storage::{CountSync, SnapshotSchedule, StorageError, StorageFault, Writer, write_snapshot};
+use crate::storage::{CountSync, OfflineJournal, SnapshotSchedule, StorageError, StorageFault, Writer, write_snapshot};
 use crate::threads::spawn_thread;
 use crate::vote_record::VoteFiles;
 
@@ -25,6 +25,7 @@ pub(crate) struct Persister {
     pub due_checkpoint: Option<Box<CertifiedState>>,
     pub commit_log: Option<CommitLog>,
     pub vote_files: VoteFiles,
+    pub offline_journal: OfflineJournal,
     /// Whether the depot may serve offline at the stored height.
     pub may_serve_offline: bool,
 }
@@ -125,6 +126,7 @@ impl Persister {
         if !View::is_changed_by(&batch) {
             return Ok(());
         }
+        self.offline_journal.write_batch(&batch)?;
         join_count_thread(count_thread)?;
         // The snapshot that follows an installation takes its state from the view.
         let is_installation = batch.chain_steps.iter().any(|step| matches!(step, ChainStep::Install(_)));

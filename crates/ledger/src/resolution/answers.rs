@@ -76,3 +76,19 @@ impl EncodedEntry {
         entry.encode().unwrap_or(unmerged_content)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn counted_issue_may_lack_the_answer_about_its_lot() {
+        let request =
+            json!({"kind": "issue", "item": "rice", "quantity": 1, "recipient": "clinic-1", "is_counted": true});
+        let request: EntryRequest = serde_json::from_value(request).unwrap();
+        let recorded = EntryRequest { lot: Some("A1".parse().unwrap()), ..request.clone() };
+        assert_eq!(request.with_answers_of(&recorded), recorded);
+    }
+}
