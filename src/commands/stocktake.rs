@@ -75,6 +75,10 @@ pub fn run(Arguments { command: Command::Open(arguments) }: Arguments) -> anyhow
     if arguments.json {
         return print_json(&reply);
     }
+    reply
+        .stale_reason
+        .iter()
+        .for_each(|reason| print_diagnostic(format!("warning: the sheet may be out of date: {reason}")));
     let sheet = reply.content;
     let rows = list_sheet_rows(&sheet, client.get_session()?.depot, &catalog);
     match &arguments.output {

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde_json::{Value, json};
-use slotledger_ledger::{Acknowledgement, Date, EncodedEntry, Entry};
+use slotledger_ledger::{Acknowledgement, Date, EncodedEntry, Entry, Operation};
 use slotledger_records::{
     archive::{Archive, ArchiveError},
     report::{
@@ -338,4 +338,22 @@ fn late_document_follows_a_count_of_its_day_that_found_all_documents_booked() {
 fn late_document_follows_a_count_of_its_day_that_had_other_unbooked_documents() {
     let message = "known bug: a late document is taken to precede an earlier count of its day";
     assert_eq!(list_figures_after_late_delivery(true), ["0,20400"; 3], "{message}");
+}
+
+#[test]
+fn counted_stock_move_leaves_its_depot_when_it_arrives() {
+    let mut chain = Chain::new(Vec::new(), &create_genesis(5, Vec::new()));
+    chain.apply_request(1, "Bao", create_count(2 * OPENING_DIESEL));
+    chain.append_date("2025-03-01".parse().unwrap());
+    let items = vec!["diesel".to_owned()];
+    let operation = Operation::MoveStatedStock {
+        from: 4,
+        to: 1,
+        is_counted: true,
+        items,
+        end_sequence: chain.ledger().get_next_sequence(1),
+    };
+    chain.append_while_suspended(4, operation);
+    let card = build_stock_card(&open_archive(chain), Some("2025-01".parse().unwrap()), 4, "diesel").unwrap();
+    assert_eq!(card.closing, 0);
 }

@@ -363,3 +363,29 @@ fn an_exception_names_its_reversal_of_a_later_month_or_by_officers() {
     let card = build_stock_card(&archive, Some(parse_month("2025-01")), 0, "beans").unwrap();
     assert_eq!(format_rows("household,change", &card.rows), ["A-1,-1500", "A-1,1500"]);
 }
+
+#[test]
+fn issues_that_officers_undid_serve_nobody_and_are_exceptions() {
+    let since = "2025-01-05".parse().unwrap();
+    for is_by_sequence in [false, true] {
+        let mut chain = create_named_chain();
+        issue_beans(&mut chain, 1, "B-2", 100);
+        chain.append_date(since);
+        let first_sequence = issue_beans(&mut chain, 1, "A-1", 1500);
+        let nonce = chain.ledger().get_admin_view().next_nonce;
+        chain.append_operation(match is_by_sequence {
+            true => Operation::UndoEntries { depot: 1, first_sequence },
+            false => Operation::UndoDepots { depots: vec![1], since },
+        });
+        issue_beans(&mut chain, 1, "B-2", 200);
+        let (archive, month) = (open_archive(chain), parse_month("2025-01"));
+        let rows = build_distribution_report(&archive, month, Some(1)).unwrap().rows;
+        assert_eq!(format_rows("households,persons,quantity", &rows), ["1,2,0.3"]);
+        let mut rows = build_exception_report(&archive, month, None, get_operation_name).unwrap().rows;
+        rows.retain(|row| row.exception != ExceptionKind::Operation);
+        assert_eq!(
+            format_rows("exception,household,reversed_by_operation", &rows),
+            [format!("undone_issue,A-1,{nonce}")]
+        );
+    }
+}

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use anyhow::bail;
 use serde::Deserialize;
 use slotledger_client::{Client, ClientError};
-use slotledger_http_api::{AtHeight, Entries, EntryReply, EntryStatus, Lots, Waybills};
+use slotledger_http_api::{AtHeight, DateSource, Entries, EntryReply, EntryStatus, Lots, Waybills};
 use slotledger_ledger::{Card, CardStatus, Catalog, Date, FACTS_RULE_VERSION, Registration};
 use slotledger_records::import::{DepotState, ImportedEntry, RowSource, Submission, SubmissionState};
 
@@ -19,6 +19,9 @@ type IgnoredHousehold = (Registration, &'static str);
 const PAGE_LENGTH: usize = 1000;
 /// The longest time for which an entry is taken to have been pending.
 const MAX_STALL_DAYS: u16 = 7;
+/// The largest correction of the node's clock after which its earlier times still order entries.
+const MAX_CLOCK_STEP_S: i64 = 300;
+const DAY_S: i64 = 24 * 60 * 60;
 
 /// The depot's earlier entries.
 pub(super) struct History {
@@ -195,6 +198,10 @@ impl NodeReader<'_> {
             }
         }
         submissions.reverse();
+        // A supervisor states the time when the host's clock cannot be trusted.
+        if !matches!(self.retry(Client::get_date)?.source, Some(DateSource::HostClock | DateSource::Device)) {
+            submissions.iter_mut().for_each(|submission| submission.submitted_minutes = None);
+        }
         for Submission { request, date, .. } in submissions.iter().filter(|it| it.state != SubmissionState::Rejected) {
             depot.settlement_dates.extend(request.counterparty.zip(request.waybill).map(|waybill| (waybill, *date)));
         }
@@ -212,6 +219,11 @@ fn convert_reply(reply: EntryReply, today: Date, catalog: &Catalog) -> Submissio
         _ if reply.reversed_by.is_some() => SubmissionState::Reversed,
         _ => SubmissionState::Accepted,
     };
+    let may_predate_sources = reply.accepted_sequence.is_none();
+    // The clock was wrong before or after it was set, unless that was by whole days.
+    let has_clock_step = reply
+        .clock_step_s
+        .is_some_and(|step_s| (MAX_CLOCK_STEP_S..DAY_S - MAX_CLOCK_STEP_S).contains(&step_s.rem_euclid(DAY_S)));
     let EntryReply { id, entry: request, sequence, submitted_unix_ms, .. } = reply;
     // The node's clock may be wrong, so it only widens the range of dates, by at most the duration of a stall.
     let clock_date = catalog.utc_offset.get_date(submitted_unix_ms);
@@ -225,6 +237,6 @@ fn convert_reply(reply: EntryReply, today: Date, catalog: &Catalog) -> Submissio
     let submitted_on = if is_plausible { clock_date } else { first_date };
     let source = reply.source.as_deref().and_then(RowSource::parse);
     let local_minutes = ((submitted_unix_ms / 1000) as i64 + catalog.utc_offset.to_seconds()).div_euclid(60);
-    let submitted_minutes = (clock_date == date).then_some(local_minutes.rem_euclid(24 * 60) as u16);
-    Submission { id, request, source, state, date, submitted_on, sequence, submitted_minutes }
+    let submitted_minutes = (clock_date == date && !has_clock_step).then_some(local_minutes.rem_euclid(24 * 60) as u16);
+    Submission { id, request, source, state, date, submitted_on, sequence, submitted_minutes, may_predate_sources }
 }

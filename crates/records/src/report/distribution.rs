@@ -71,7 +71,7 @@ struct Sums {
     recipient_quantity: i128,
 }
 
-/// Returns the goods that `depot`, or each depot, handed over in `month` by entries that were never reversed.
+/// Returns the goods that `depot`, or each depot, handed over in `month` by entries that were never reversed or undone.
 pub fn build_distribution_report(
     archive: &Archive<impl Read + Seek>,
     month: Month,
@@ -130,7 +130,10 @@ fn list_handovers(
             return;
         }
         records.extend(entry.get_target_key().map(Record::Reversal));
-        let Some(beneficiary) = entry.entry.get_beneficiary() else { return };
+        let Some(beneficiary) = entry.entry.get_beneficiary().filter(|_| history.find_undoing_nonce(entry).is_none())
+        else {
+            return;
+        };
         let (lines, is_late) = (entry.entry.get_lines(), matches!(entry.entry, Entry::LateIssue(_)));
         let is_in_month = |line: &&Line| {
             let movement =

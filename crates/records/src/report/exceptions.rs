@@ -44,6 +44,7 @@ pub enum ExceptionKind {
     HouseholdMerge,
     LotHold,
     OfflineIssue,
+    UndoneIssue,
 }
 
 /// One exception, or one item and lot of it.
@@ -186,7 +187,9 @@ impl Classifier<'_> {
         let has_loss = entry.movements.iter().any(|movement| movement.kind == MovementKind::TransitLoss);
         let time = (entry.position.height, entry.position.index);
         let (mut detail, mut operation_card) = (None, None);
+        let undoing_nonce = self.history.find_undoing_nonce(entry);
         let exception = match entry.entry {
+            Entry::Issue(_) if undoing_nonce.is_some() => UndoneIssue,
             Entry::Issue(_) if entry.is_offline_issue() && entry.movements.iter().any(|it| it.kind.is_marker()) => {
                 OfflineIssue
             }
@@ -262,7 +265,7 @@ impl Classifier<'_> {
                 submitted_by: submitter.clone(),
                 target_sequence: request.target_sequence,
                 reversed_by: None,
-                reversed_by_operation: self.history.register.find_undoing_nonce(time),
+                reversed_by_operation: undoing_nonce,
                 occurred_on: self.get_occurred_on(entry, movement),
                 // The total of reversals is one of stock, which an undone loss in transit does not change.
                 amount: amount.map(|(item, quantity)| (item, if is_undone_loss { 0 } else { quantity })),

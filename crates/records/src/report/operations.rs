@@ -6,7 +6,8 @@ use std::{
 };
 
 use slotledger_ledger::{
-    CardNumber, Date, Entry, EntryTime, HouseholdState, OperationLog, Proposal, RegisterEntry, RegisterHistory, Reverse,
+    Beneficiary, CardNumber, Date, Entry, EntryTime, HouseholdState, Ledger, Operation, OperationLog, Proposal,
+    RegisterEntry, RegisterHistory, Reverse,
 };
 
 use super::{
@@ -19,8 +20,17 @@ pub(super) struct History {
     pub register: RegisterHistory,
     /// The proposals that the ledger applied or scheduled, by the position of their last fragment.
     pub proposals: HashMap<EntryTime, Vec<Proposal>>,
+    /// Those of `proposals` that have undone a depot's issues, in ledger order.
+    undoings: Vec<(EntryTime, Proposal)>,
     /// For each segment, its first height and its corrected date.
     dates: Vec<(u64, Date)>,
+}
+
+/// Returns false if `ledger` still has `proposal` scheduled, or records that it failed.
+fn has_taken_effect(proposal: &Proposal, ledger: &Ledger) -> bool {
+    let view = ledger.get_admin_view();
+    view.scheduled.iter().all(|it| it.nonce != proposal.nonce)
+        && view.results.iter().all(|it| it.nonce != proposal.nonce || it.error.is_none())
 }
 
 impl History {
@@ -63,7 +73,34 @@ impl History {
         let first_heights = segments.iter().map(|segment| segment.first_height);
         let dates = first_heights.zip(list_corrected_dates(scanner.archive)?).collect();
         let register = RegisterHistory::new(scanner.archive.genesis(), &entries, scanner.ledger.height());
-        Ok(Self { register, proposals, dates })
+        let mut undoings = Vec::new();
+        for (&time, proposals) in &proposals {
+            let is_undoing = |proposal: &&Proposal| {
+                matches!(proposal.operation, Operation::UndoDepots { .. } | Operation::UndoEntries { .. })
+                    && has_taken_effect(proposal, &scanner.ledger)
+            };
+            undoings.extend(proposals.iter().filter(is_undoing).map(|proposal| (time, proposal.clone())));
+        }
+        undoings.sort_by_key(|(time, _)| *time);
+        Ok(Self { register, proposals, undoings, dates })
+    }
+
+    /// Returns the nonce of the officers' operation that undid `entry`, if that changed a household or issued to one.
+    pub fn find_undoing_nonce(&self, entry: &CommittedEntry) -> Option<u64> {
+        let time = (entry.position.height, entry.position.index);
+        let Some(Beneficiary::Household(_)) = entry.entry.get_beneficiary() else {
+            return self.register.find_undoing_nonce(time);
+        };
+        let get_date = || self.dates[self.dates.partition_point(|&(height, _)| height <= time.0) - 1].1;
+        let mut undoings = self.undoings.iter().filter(|(undoing_time, _)| time < *undoing_time);
+        let undoing = undoings.find(|(_, proposal)| match &proposal.operation {
+            Operation::UndoDepots { depots, since } => depots.contains(&entry.depot) && get_date() >= *since,
+            Operation::UndoEntries { depot, first_sequence } => {
+                *depot == entry.depot && (entry.get_sequence)() >= *first_sequence
+            }
+            _ => false,
+        });
+        undoing.map(|(_, proposal)| proposal.nonce)
     }
 
     /// Returns the last moment at which the goods of the issue `entry` may have been handed over.

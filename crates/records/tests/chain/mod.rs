@@ -124,9 +124,14 @@ impl<W: Write> Chain<W> {
 
     /// Suspends `from`, moves its stock to `to` unless it has none, and resumes it.
     pub fn append_stock_move(&mut self, from: NodeIndex, to: NodeIndex) {
+        self.append_while_suspended(from, Operation::MoveStock { from, to });
+    }
+
+    /// Suspends the depot `from`, submits `operation`, and resumes the depot.
+    pub fn append_while_suspended(&mut self, from: NodeIndex, operation: Operation) {
         let rotation = create_rotation(&self.ledger().committee().suspend_depots(&[from]).unwrap());
         self.append_operation(Operation::SuspendDepots { depots: vec![from], rotation });
-        self.submit_proposal(Operation::MoveStock { from, to }, 0);
+        self.submit_proposal(operation, 0);
         let depots = vec![DepotWeight { depot: from, weight: 1 }];
         let rotation = create_rotation(&self.ledger().committee().resume_depots(&depots).unwrap());
         self.append_operation(Operation::ResumeDepots { depots, rotation });

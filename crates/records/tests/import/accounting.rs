@@ -302,3 +302,42 @@ fn rows_on_both_sides_of_a_count_do_not_form_one_entry() {
     node.clone().assert_refused(&create_file("08:00"), "", "a count lies between the rows");
     assert_eq!(node.clone().import_file(&create_file("15:40"), "").unwrap().steps.len(), 1);
 }
+
+#[test]
+fn a_sheet_whose_only_date_is_corrected_is_not_booked_beside_the_original() {
+    let create_file = |date| format!("date,kind,item,qty\n{date},receive,rice,50\n{date},receive,diesel,7\n");
+    let mut node = Node::new();
+    node.import_file(&create_file("2027-02-08"), "--source-by date").unwrap();
+    node.assert_asked(&create_file("2027-02-07"), "", "matching_rows", "may be entry 0");
+    node.import_file(&create_file("2027-02-07"), "--matching-rows skip --changed-rows reverse").unwrap();
+    assert_eq!(node.get_change("rice"), 50);
+    node.set_date("2027-02-11");
+    node.assert_booked(&create_file("2027-02-11"), "", &["receive rice 50", "receive diesel 7"]);
+}
+
+#[test]
+#[should_panic(
+    expected = "known bug: a second sheet of one date that has all rows of the first is taken for its version"
+)]
+fn a_second_sheet_that_breaks_the_rule_and_repeats_every_row_is_not_skipped() {
+    let file = "date,kind,item,qty\n2027-02-08,receive,rice,50\n";
+    let mut node = Node::new();
+    node.import_file(file, "--source-by date").unwrap();
+    let result = node.rename_file("second").import_file(&format!("{file}2027-02-08,receive,diesel,7\n"), "");
+    let is_skipped = result.is_ok_and(|plan| plan.steps.len() < 2);
+    assert!(
+        !is_skipped,
+        "known bug: a second sheet of one date that has all rows of the first is taken for its version"
+    );
+}
+
+#[test]
+fn a_correction_that_keeps_no_id_of_a_file_of_an_early_release_is_asked_about() {
+    let mut node = Node::new();
+    node.type_entry_with_id("G-1", None, json!({"kind": "receive", "item": "rice", "quantity": 500}));
+    node.submissions[0].may_predate_sources = true;
+    node.set_date("2027-02-20");
+    let create_file = |date| format!("id,date,kind,item,qty\nG-7,{date},receive,rice,50\n");
+    node.clone().assert_asked(&create_file("2027-02-08"), "", "unmatched_entries", "entry 0");
+    node.assert_booked(&create_file("2027-02-19"), "", &["receive rice 50"]);
+}

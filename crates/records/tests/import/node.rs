@@ -229,6 +229,7 @@ impl Node {
             submitted_on: *date,
             sequence: Some(*sequence),
             submitted_minutes: Some(self.minutes),
+            may_predate_sources: false,
         });
         outcome
     }

@@ -190,11 +190,46 @@ pub(super) fn find_matching_lines(claims: &mut Claims, scope: &Scope, depot: &De
             |row, booked| row.line.has_same_subject(&booked.line),
         ));
     }
+    if let Some(sheet) = find_redated_sheet(claims, scope).filter(|_| answers.new_lines.is_empty()) {
+        row_indexes.extend(claims.claim_lines(
+            |row| Some(hash_key((row.line.subject, row.line.get_base_units()))),
+            |booked| {
+                let is_candidate = booked.is_standing() && booked.sheet == Some(sheet);
+                is_candidate.then(|| hash_key((booked.line.subject, booked.line.get_base_units())))
+            },
+            |_, _| true,
+        ));
+    }
     for row_index in row_indexes {
         let row = &mut claims.rows[row_index];
         let is_equal = row.booked_index.is_some_and(|index| row.is_equal(&claims.history.lines[index]));
         (row.is_matching, row.is_changed) = (true, !is_equal);
     }
+}
+
+/// Returns the sheet of which a new file may correct only the date, although the user's rule takes it for another sheet.
+/// Both have the same rows and one date each, and the file's date does not follow the booking of that sheet.
+fn find_redated_sheet<'a>(claims: &Claims<'a>, scope: &Scope) -> Option<&'a str> {
+    // One row alone often repeats, as a generator's daily fuel does.
+    let date = claims.rows.get(1)?.line.date.filter(|_| scope.sheets.is_empty() && !scope.is_named)?;
+    if !claims
+        .rows
+        .iter()
+        .all(|row| row.is_open() && !row.has_id() && row.line.date == Some(date) && !row.entry.is_count())
+    {
+        return None;
+    }
+    let get_key = |line: &Line| hash_key((line.subject, line.get_base_units()));
+    let mut row_keys = Vec::from_iter(claims.rows.iter().map(|row| get_key(&row.line)));
+    row_keys.sort_unstable();
+    let mut keys_by_sheet = FxHashMap::<_, Vec<_>>::default();
+    for booked in claims.history.lines.iter().filter(|it| it.is_standing() && date <= it.submission.date) {
+        if let Some(sheet) = booked.sheet.filter(|_| booked.source.is_some_and(|it| it.has_columns_of(scope.file))) {
+            keys_by_sheet.entry(sheet).or_default().push(get_key(&booked.line));
+        }
+    }
+    keys_by_sheet.values_mut().for_each(|keys| keys.sort_unstable());
+    keys_by_sheet.into_iter().filter(|(_, keys)| *keys == row_keys).map(|(sheet, _)| sheet).min()
 }
 
 /// Pairs the open rows with the standing lines of their sheets from which they differ in one respect.

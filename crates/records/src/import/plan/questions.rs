@@ -75,12 +75,28 @@ pub(super) fn list_unmatched_lines<'c, 'a>(claims: &'c Claims<'a>, scope: &Scope
     let checked_sequence = notes.flat_map(|it| it.final_sequence.max(it.checked_sequence.filter(|_| is_own(it)))).max();
     // Releases 0.1.0 and 0.2.0 recorded only the id of a row that has one, as any program does.
     let has_matching_id = claims.iter_pairs().any(|(row, booked)| booked.source.is_none() && !row.is_matching);
+    // A correction of such a file may keep none of its ids.
+    let first_source_index = claims.history.submissions.iter().position(|it| it.source.is_some()).unwrap_or(usize::MAX);
+    let rows = claims.rows.iter().filter(|row| row.is_open() && row.has_id());
+    let mut first_dates = FxHashMap::default();
+    for row in rows {
+        first_dates
+            .entry(row.line.subject[1])
+            .and_modify(|date| *date = row.line.date.min(*date))
+            .or_insert(row.line.date);
+    }
+    let may_be_old_row = |booked: &BookedLine| {
+        booked.entry_index < first_source_index
+            && booked.submission.may_predate_sources
+            && first_dates.get(&booked.line.subject[1]).is_some_and(|&date| date <= Some(booked.submission.date))
+    };
     Vec::from_iter(claims.iter_free_lines().rev().filter(|booked| {
         booked.is_standing()
             && booked.line.kind != EntryKind::Reverse
             && booked.submission.sequence > checked_sequence
             && booked.source.is_none()
-            && (booked.submission.has_lost_source() || has_matching_id && !booked.submission.has_random_id())
+            && (booked.submission.has_lost_source()
+                || (has_matching_id || may_be_old_row(booked)) && !booked.submission.has_random_id())
             && !scope.contains(booked)
     }))
 }

@@ -28,6 +28,8 @@ pub(super) struct Scope<'a> {
     pub rule: Option<SourceRule>,
     /// If the user has not stated the source, `name` and `sheets` are provisional.
     pub is_stated: bool,
+    /// Whether the user has named the source of this very file.
+    pub is_named: bool,
     /// Whether the file has a row again that an earlier version omitted.
     pub is_complete: bool,
     /// The ids that the node has.
@@ -40,7 +42,17 @@ impl<'a> Scope<'a> {
         let rule = answers.source_by.or(history.get_rule(file));
         let (name, sheets) = (SourceName::new(given_name), BTreeSet::new());
         let used_ids = history.submissions.iter().map(|submission| submission.id.as_str()).collect();
-        let mut scope = Self { file, name, given_name, sheets, rule, is_stated: true, is_complete: false, used_ids };
+        let mut scope = Self {
+            file,
+            name,
+            given_name,
+            sheets,
+            rule,
+            is_stated: true,
+            is_named: answers.source.is_some(),
+            is_complete: false,
+            used_ids,
+        };
         let entries = claims.rows.iter().map(|row| row.entry).chain(&file.cancelled_entries);
         let dates = BTreeSet::from_iter(entries.filter_map(|entry| entry.date));
         let ids = FxHashSet::from_iter(claims.rows.iter().filter(|row| row.has_id()).map(|row| &*row.entry.id));

@@ -37,6 +37,8 @@ pub struct Submission {
     pub sequence: Option<u64>,
     /// The time of submission on the node's clock, in minutes since the valley's midnight, if that clock showed `date`.
     pub submitted_minutes: Option<u16>,
+    /// Whether a release before 0.4.0 accepted it. Of those, 0.1.0 and 0.2.0 recorded no source for an imported row.
+    pub may_predate_sources: bool,
 }
 
 impl Submission {

@@ -7,6 +7,7 @@
 //! | It has no date, and the last count already reflects it | That count's date |
 //! | It has no date, and a count that was booked later includes it | At most that count's `counted_on` |
 //! | It is a transfer without a date | At most the date on which its first goods arrived or came back |
+//! | It is the departure of stock that officers move | The date of its arrival |
 //! | Any other | The day of its booking |
 //!
 //! The `count_adjustment` that offsets a reclassified movement has the date of the first count after that movement.
@@ -106,7 +107,9 @@ impl MovementDates {
             segment_indexes.clone(),
             Some(&|_, movements| movements.iter().any(is_dependent)),
             |entry, dependents| {
-                for movement in entry.movements.iter().filter(|movement| is_dependent(movement)) {
+                // Both halves of a stock move depend on the receiver's count.
+                let is_move = matches!(entry.entry, Entry::Admin(_)) && entry.movements.iter().any(is_dependent);
+                for movement in entry.movements.iter().filter(|movement| is_move || is_dependent(movement)) {
                     if is_reclassification(entry, movement) || entry.get_target_key().is_some() {
                         dependents.push(((movement.depot, movement.item), entry.get_target_key()));
                     }
@@ -282,6 +285,15 @@ impl MovementDates {
         if is_reclassification(entry, movement) {
             let count = self.find_corrected_count(entry, movement);
             return count.map_or(time, |count| MovementTime { offset: 1, ..count.time });
+        }
+        let is_arrival = |other: &&Movement| {
+            (other.kind, Some(other.depot), other.item, &other.lot)
+                == (MovementKind::TransferIn, movement.counterparty, movement.item, &movement.lot)
+        };
+        if matches!((&entry.entry, movement.kind), (Entry::Admin(_), MovementKind::TransferOut))
+            && let Some(arrival) = entry.movements.iter().find(is_arrival)
+        {
+            return self.get_time(entry, arrival);
         }
         let is_opposite = |other: &Movement| {
             (other.depot, other.item, &other.lot) == (movement.depot, movement.item, &movement.lot)
