@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use slotledger_ceremony::create_durable_directory;
-use slotledger_ceremony::files::read_text;
+use slotledger_ceremony::files::{read_text, restrict_to_owner};
 use slotledger_client::{Client, ClientError};
 
 /// Flatten this into the arguments of each command that talks to a node.
@@ -68,7 +68,11 @@ impl ConnectionArguments {
         let describe_failure = || {
             format!("cannot create the state directory {}; pass another with --state-dir", state_directory.display())
         };
+        let is_new = !state_directory.exists();
         create_durable_directory(&state_directory).with_context(describe_failure)?;
+        if is_new {
+            restrict_to_owner(&state_directory).with_context(describe_failure)?;
+        }
         let client = connect(&client, &state_directory.join("client.sqlite"))?;
         // SQLite ignores a failed sync of the directory.
         File::open(&state_directory).and_then(|directory| directory.sync_all()).with_context(describe_failure)?;

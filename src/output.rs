@@ -1,10 +1,12 @@
 //! Writing to standard output and standard error. Unlike `println!`, these functions never panic.
 
 use std::io::{self, Write};
+use std::path::Path;
 
 use anyhow::Context;
 use comfy_table::{Table, presets};
 use serde::Serialize;
+use slotledger_ceremony::files::restrict_to_owner;
 use slotledger_ledger::Catalog;
 
 /// Prints `text` and a newline to standard error. A failure is ignored, since there is nowhere to report it.
@@ -19,6 +21,20 @@ pub fn print_line(text: impl std::fmt::Display) -> anyhow::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),
     }
+}
+
+/// If standard output is a file, lets only its owner read it. Call it before printing cards.
+pub fn restrict_output_file() -> anyhow::Result<()> {
+    let path = Path::new("/dev/stdout");
+    if path.is_file() {
+        restrict_to_owner(path).context("cannot change the mode of the output file")?;
+    }
+    Ok(())
+}
+
+/// Prints the `stale_reason` of a reply, if it has one, to standard error.
+pub fn print_stale_note(stale_reason: Option<&str>) {
+    stale_reason.iter().for_each(|reason| print_diagnostic(format!("note: this may be out of date: {reason}")));
 }
 
 /// Prints `value` as indented JSON.

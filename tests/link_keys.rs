@@ -146,6 +146,7 @@ fn suspended_node_reads_nothing_until_it_is_resumed() {
     let error = client.submit_entry("refused", &json!({"kind": "receive", "item": "rice", "quantity": 1}), 0);
     assert!(error.unwrap_err().to_string().contains("not in the committee"));
     assert_eq!(client.read::<Value>("/v1/balances", &[("allow_stale", "true".into())]).unwrap()["stale"], true);
+    assert!(!cluster.run_command(4, &["export", "movements"]).status.success(), "the feed lacks the last receipt");
     commit_operation(&cluster, "resumption", "resume-depots 4");
     cluster.wait_until_ready(4);
     commit_receipt(&cluster, "after", 0..5);

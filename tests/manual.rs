@@ -243,6 +243,11 @@ fn deployment_guide_leads_to_the_monthly_reports() {
     let deployment = Deployment::create(&[DEPLOYMENT]);
     let hilltop = DEPOTS[0];
     deployment.start_ledger();
+    // The genesis has the register's cards.
+    deployment.run_script(
+        hilltop,
+        "stat -c %a /media/usb/genesis.json /etc/slotledger/genesis.json | uniq | diff - <(echo 600)",
+    );
     let client = deployment.connect(hilltop);
     assert!(deployment.run_block(&[hilltop], "slotledger survey").contains("of 4 depots"));
     deployment.approve_operation("set-coordinators");

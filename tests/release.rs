@@ -24,6 +24,7 @@ const MANUAL: &str = include_str!("../docs/installation.md");
 const NODE_COUNT: NodeIndex = 4;
 const INSTALLED_PATH: &str = "usr/local/bin/slotledger";
 const STAGED_PATH: &str = "usr/local/bin/slotledger-staged";
+const OLD_VERSION: &str = "0.0.1";
 const HOUR: Duration = Duration::from_secs(3600);
 const SIGKILL: i32 = 9;
 
@@ -67,7 +68,7 @@ impl Valley {
         let launcher = format!(r#"host=${{3%/*}}; exec "{}/${{host##*/}}/{INSTALLED_PATH}" "$@""#, path.display());
         write_script(&path.join("launcher"), &launcher);
         for index in 0..NODE_COUNT {
-            write_executable(&path.join(format!("node-{index}/{INSTALLED_PATH}")), "old");
+            write_executable(&path.join(format!("node-{index}/{INSTALLED_PATH}")), OLD_VERSION);
         }
         let options = ClusterOptions::new(path.join("launcher"), 0.3, 1.0);
         Self { cluster: TestCluster::start_with(NODE_COUNT.into(), Catalog::create_sample(), &options), directory }
@@ -197,6 +198,11 @@ fn procedure_of_the_manual_switches_every_node_at_the_stated_time_and_keeps_pend
         let expected_calls =
             ["enable", "restart", "is-active"].map(|verb| format!("systemctl {verb} slotledger-takeover.service"));
         assert_eq!(valley.take_calls(index), expected_calls.join(", "));
+        // The units of releases 0.1.0 and 0.2.0 make the key's directory read-only.
+        let drop_in_path = valley.get_host_path(index, "etc/systemd/system/slotledger.service.d/key-directory.conf");
+        let key_directory = valley.cluster.directory().get_node_directory(index);
+        let expected_line = format!("\nReadWritePaths=\"-{}\"\n", key_directory.display());
+        assert!(fs::read_to_string(drop_in_path).unwrap().contains(&expected_line));
     }
     assert!(!valley.get_path("state").exists(), "the client's history belongs to the installed release");
 
@@ -211,7 +217,7 @@ fn procedure_of_the_manual_switches_every_node_at_the_stated_time_and_keeps_pend
     valley.cluster.kill_node(3).unwrap();
     for index in 0..3 {
         let clock_offset = Duration::from_secs((takeover_time - read_clock()).num_seconds() as u64 - 2);
-        assert_eq!(valley.get_version(index, INSTALLED_PATH), "old");
+        assert_eq!(valley.get_version(index, INSTALLED_PATH), OLD_VERSION);
         expect_success(valley.create_takeover_command(index, clock_offset).output().unwrap());
         assert!(read_clock() + clock_offset >= takeover_time);
         assert_eq!(valley.take_calls(index), "systemctl try-restart slotledger.service");
@@ -229,8 +235,8 @@ fn procedure_of_the_manual_switches_every_node_at_the_stated_time_and_keeps_pend
     assert_eq!(valley.cluster.get_stock(3, 0, "rice", height), 100_000 + 3 * 7);
     for index in 0..NODE_COUNT {
         let starts = fs::read_to_string(valley.cluster.directory().get_node_directory(index).join("starts")).unwrap();
-        assert_eq!(starts, if index == 0 { "old\nold\n99.0.0\n" } else { "old\n99.0.0\n" });
-        assert_eq!(valley.get_version(index, "usr/local/bin/slotledger-previous"), "old");
+        assert_eq!(starts, if index == 0 { "0.0.1\n0.0.1\n99.0.0\n" } else { "0.0.1\n99.0.0\n" });
+        assert_eq!(valley.get_version(index, "usr/local/bin/slotledger-previous"), OLD_VERSION);
         assert_eq!(expect_success(valley.run_release(index, &["status"])), "no release is staged\n");
     }
 }
@@ -286,8 +292,8 @@ fn refusal_names_its_cause_and_stages_nothing() {
     expect_refusal(valley.install_release(0, "usb"), r#""systemctl" "enable""#);
     fs::remove_file(valley.get_host_path(0, "fail")).unwrap();
 
-    valley.create_signed_release("running", env!("CARGO_PKG_VERSION"));
-    expect_refusal(valley.install_release(0, "running"), "which the node runs");
+    valley.create_signed_release("running", OLD_VERSION);
+    expect_refusal(valley.install_release(0, "running"), "not later than 0.0.1, which is installed");
     write_executable(&valley.get_path(&format!("mislabelled/slotledger-{ARCH}")), "98.0.0");
     valley.create_signed_release("mislabelled", "99.0.0");
     expect_refusal(valley.install_release(0, "mislabelled"), r#"its executable is "slotledger 98.0.0""#);
@@ -312,7 +318,10 @@ fn refusal_names_its_cause_and_stages_nothing() {
     expect_success(valley.install_release(0, "postponed"));
     expect_success(valley.run_release(0, &["cancel"]));
     expect_refusal(valley.install_release(0, "usb"), "this host has accepted a later one");
-    assert_eq!(valley.get_version(0, INSTALLED_PATH), "old");
+    let record_path = valley.get_host_path(0, "usr/local/share/slotledger/release.json");
+    fs::copy(valley.get_path("other/release.json"), record_path).unwrap();
+    expect_refusal(valley.install_release(0, "usb"), "this host has accepted one for the chain");
+    assert_eq!(valley.get_version(0, INSTALLED_PATH), OLD_VERSION);
 }
 
 #[test]
@@ -336,6 +345,12 @@ fn signatures_count_only_while_their_keys_are_officers_also_at_a_node_that_is_cu
     valley.cluster.start_node(0).unwrap();
     valley.cluster.wait_until_listening(0).unwrap();
     expect_failure(valley.install_release(0, "usb"), "0 of 1 officers' signatures");
+    // The officers come from the disk, whatever answers at the node's port.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let output = valley.create_install_command(0, "usb").env("SLOTLEDGER_URL", &url).args(["--url", &url]).output();
+    expect_failure(output.unwrap(), "0 of 1 officers' signatures");
+    assert!(listener.set_nonblocking(true).is_ok() && listener.accept().is_err());
     // The new signatures replace those on the earlier release file.
     fs::remove_file(valley.get_path("usb/release.json")).unwrap();
     let fingerprint = valley.create_release("usb", "99.0.0", &valley.cluster.manifest().genesis);
@@ -363,7 +378,7 @@ fn kill_at_any_step_leaves_a_whole_executable_and_the_repeated_command_completes
         assert!(is_killed || output.status.success(), "{output:?}");
         is_killed
     };
-    let (mut installed_version, mut takeover_calls) = ("old".to_owned(), None);
+    let (mut installed_version, mut takeover_calls) = (OLD_VERSION.to_owned(), None);
     for call_index in 0.. {
         let version = format!("99.0.{call_index}");
         valley.create_signed_release(&version, &version);

@@ -3,11 +3,14 @@
 mod fixture;
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use fixture::{BackgroundProcess, TestCluster, create_command, expect_failure, expect_success, wait_until};
 use serde_json::Value;
+use slotledger_client::Client;
 use slotledger_node::Config;
 
 /// Writes a self-signed certificate for 127.0.0.1 and its key, as `NAME.crt` and `NAME.key`.
@@ -50,6 +53,12 @@ fn commands_work_over_tls_and_refuse_another_certificate() {
     wait_until("the node is ready", || run_command(&url, "tls.crt", &["balance"]).status.success().then_some(()));
 
     let run_trusting = |arguments: &[&str]| expect_success(run_command(&url, "tls.crt", arguments));
+    // Neither idle connections nor unfinished handshakes keep a client out.
+    let connect = |first_bytes: &[u8]| {
+        let mut connection = TcpStream::connect(url.trim_start_matches("https://")).unwrap();
+        connection.write_all(first_bytes).map(|()| connection).unwrap()
+    };
+    let _idle_connections = Vec::from_iter((0..200).map(|index| connect(&[22][..index % 2])));
     run_trusting(&["submit", "write_off", "diesel", "20000"]);
     run_trusting(&["submit", "request_stock", "diesel", "2 drums"]);
     run_trusting(&["submit", "message", "--text", "=No fuel", "--counterparty", "2"]);
@@ -57,6 +66,27 @@ fn commands_work_over_tls_and_refuse_another_certificate() {
     assert!(run_trusting(&["resupply", "requests"]).contains("400 l"));
     assert!(run_trusting(&["resupply", "plan"]).contains("diesel"));
     assert!(run_trusting(&["export", "register"]).starts_with("household,size,home_depot"));
+    let register_path = directory.join("register.csv");
+    let register_file = fs::File::create(&register_path).unwrap();
+    register_file.set_permissions(fs::Permissions::from_mode(0o644)).unwrap();
+    let mut command = create_command(directory);
+    command.args(["export", "register", "--url", &url, "--token", &node.token, "--state-dir", "new-state"]);
+    expect_success(
+        command.current_dir(directory).args(["--ca-certificate", "tls.crt"]).stdout(register_file).output().unwrap(),
+    );
+    for name in ["register.csv", "new-state", "new-state/client.sqlite"] {
+        assert_eq!(directory.join(name).metadata().unwrap().permissions().mode() & 0o077, 0, "{name} may have cards");
+    }
+
+    // The client has seen blocks that the ledger has given up.
+    let client = Client::new(&url, &node.token).unwrap();
+    let client = client.with_trusted_certificates(&fs::read(directory.join("tls.crt")).unwrap()).unwrap();
+    client.attach_history(&directory.join("new-state/client.sqlite")).unwrap().raise_height(1_000_000).unwrap();
+    let state_option = format!("--state-dir={}", directory.join("new-state").display());
+    expect_failure(run_command(&url, "tls.crt", &["balance", &state_option]), "status --reset-height");
+    run_trusting(&["status", "--reset-height", &state_option]);
+    run_trusting(&["balance", &state_option]);
+
     let output = run_trusting(&["export", "movements"]);
     let pages = Vec::from_iter(output.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
     assert_eq!(pages[0]["movements"][0]["quantity"], -20_000);

@@ -4,7 +4,7 @@ use slotledger_http_api::{DateReply, DateSource, DateStatement};
 use slotledger_ledger::Date;
 
 use crate::connection::ConnectionArguments;
-use crate::output::{print_diagnostic, print_json, print_table};
+use crate::output::{print_diagnostic, print_json, print_stale_note, print_table};
 
 /// Show the ledger's date and the depot's, or state today's date
 #[derive(clap::Args)]
@@ -57,6 +57,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn print_reply(reply: &DateReply, is_json: bool) -> anyhow::Result<()> {
+    print_stale_note(reply.stale_reason.as_deref());
     if is_json {
         return print_json(reply);
     }

@@ -110,8 +110,8 @@ impl Command {
             #[cfg(feature = "simulation")]
             Self::Search(arguments) => search::run(arguments),
             Self::Import(arguments) => import::run(*arguments),
-            Self::Export(arguments) => export::run(arguments),
-            Self::Report(arguments) => report::run(arguments),
+            Self::Export(arguments) => crate::output::restrict_output_file().and_then(|()| export::run(arguments)),
+            Self::Report(arguments) => crate::output::restrict_output_file().and_then(|()| report::run(arguments)),
             Self::Verify(arguments) => verify::run(arguments),
             Self::Restore(arguments) => restore::run(arguments),
             Self::Admin(arguments) => admin::run(arguments),

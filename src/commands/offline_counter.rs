@@ -8,7 +8,7 @@ use slotledger_http_api::{OfflineCounter, OfflineCounterUpdate, OfflineOutcome};
 
 use crate::answer_arguments::AnswerArguments;
 use crate::connection::ConnectionArguments;
-use crate::output::{print_json, print_line, print_table};
+use crate::output::{print_json, print_line, print_stale_note, print_table};
 use crate::questions::answer_questions;
 
 /// The time for which one entry is retried, such as while the node catches up.
@@ -63,7 +63,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::ConfirmResent(common) => (common, create_update(None, true)),
     };
     let client = common.connection.connect()?;
-    let reply = update.map_or_else(|| client.get_offline_counter(), |update| client.update_offline_counter(&update))?;
+    let Some(update) = update else {
+        let reply = client.get_offline_counter()?;
+        print_stale_note(reply.stale_reason.as_deref());
+        return if common.json { print_json(&reply) } else { print_reply(reply.content) };
+    };
+    let reply = client.update_offline_counter(&update)?;
     if common.json { print_json(&reply) } else { print_reply(reply) }
 }
 

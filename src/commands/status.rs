@@ -18,11 +18,20 @@ pub struct Arguments {
     /// Exit with code 1 unless the state is `ready`
     #[arg(long)]
     check: bool,
+    /// Only after the operators have given up blocks: lower the height in the state directory to this node's
+    #[arg(long)]
+    reset_height: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if arguments.reset_height {
+        let status = arguments.connection.create_client()?.get_status()?;
+        let reason = status.stale_reason.unwrap_or_default();
+        ensure!(!status.stale, "the node may lack later blocks, so the client keeps its height: {reason}");
+        arguments.connection.connect()?.lower_height(status.height)?;
+    }
     let client = arguments.connection.connect_with_optional_history()?;
     let status = client.get_status()?;
     let highest_height = client.get_highest_height()?;

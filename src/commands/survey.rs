@@ -9,7 +9,7 @@ use slotledger_http_api::{DepotSurvey, Reach, Survey};
 use slotledger_medium::{MeasuredLink, write_measured_links};
 
 use crate::connection::ConnectionArguments;
-use crate::output::{print_diagnostic, print_json, print_line, print_table};
+use crate::output::{print_diagnostic, print_json, print_line, print_stale_note, print_table};
 
 /// Show the measured radio links, the depots that they do not serve, and those that should coordinate
 ///
@@ -33,14 +33,16 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let survey = arguments.connection.connect_with_optional_history()?.get_survey()?;
+    let reply = arguments.connection.connect_with_optional_history()?.get_survey()?;
+    print_stale_note(reply.stale_reason.as_deref());
+    let survey = &reply.content;
     if let Some(path) = &arguments.output_path {
-        write_links(&survey, path)?;
+        write_links(survey, path)?;
     }
     match arguments.links_of {
-        Some(depot) => print_links(&survey, depot),
-        None if arguments.json => print_json(&survey),
-        None => print_summary(&survey).and_then(|()| print_depots(&survey, arguments.depots)),
+        Some(depot) => print_links(survey, depot),
+        None if arguments.json => print_json(&reply),
+        None => print_summary(survey).and_then(|()| print_depots(survey, arguments.depots)),
     }
 }
 

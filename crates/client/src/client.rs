@@ -135,6 +135,12 @@ impl Client {
     pub fn raise_height(&self, height: u64) -> Result<(), ClientError> {
         self.history.raise_height(height)
     }
+
+    /// Forgets that this client has seen blocks above `height`, after the ledger has given them up. It keeps its tried ids
+    /// and offline entries.
+    pub fn lower_height(&self, height: u64) -> Result<(), ClientError> {
+        self.history.lower_height(height)
+    }
 }
 
 fn create_agent(root_certificates: RootCerts) -> Agent {

@@ -27,24 +27,19 @@ pub enum FeedPosition {
 impl Client {
     /// Returns the node's status. A node always answers this, and sets `stale` below the highest height seen.
     pub fn get_status(&self) -> Result<NodeStatus, ClientError> {
-        let status: NodeStatus = self.read_status()?;
+        let status: NodeStatus = self.parse_reply(self.send_read("/v1/status", &[], 0)?, 0)?;
         self.depot.get_or_init(|| status.depot);
         Ok(status)
     }
 
-    /// Like [`Client::get_status`], for a type with only the fields that the caller needs.
-    pub fn read_status<T: DeserializeOwned>(&self) -> Result<T, ClientError> {
-        self.parse_reply(self.send_read("/v1/status", &[], 0)?, 0)
-    }
-
     /// Returns the measured radio links, in every state of the node.
-    pub fn get_survey(&self) -> Result<Survey, ClientError> {
-        self.parse_reply(self.send_get("/v1/survey", &[], 0)?, 0)
+    pub fn get_survey(&self) -> Result<AtHeight<Survey>, ClientError> {
+        self.parse_reply(self.send_read("/v1/survey", &[], 0)?, 0)
     }
 
-    /// Returns the ledger's date and the depot's, in every state of the node.
+    /// Returns the ledger's date and the depot's, in every state of the node. It sets `stale` as the status does.
     pub fn get_date(&self) -> Result<DateReply, ClientError> {
-        self.parse_reply(self.send_get("/v1/date", &[], 0)?, 0)
+        self.parse_reply(self.send_read("/v1/date", &[], 0)?, 0)
     }
 
     /// States today's date at the depot.
@@ -64,9 +59,11 @@ impl Client {
         self.read("/v1/genesis", &[])
     }
 
-    /// Returns the items, the recipients and the depots' names.
+    /// Returns the items, the recipients and the depots' names. It accepts the stale catalog of a node that is cut off,
+    /// since that still queues entries; [`Client::read`] refuses one.
     pub fn get_catalog(&self) -> Result<Catalog, ClientError> {
-        self.read("/v1/catalog", &[])
+        let min_height = self.history.get_height()?;
+        self.parse_reply(self.send_read("/v1/catalog", &[], 0)?, min_height)
     }
 
     /// Returns the stock at `depot`, or at all depots.
@@ -100,9 +97,7 @@ impl Client {
             FeedPosition::Height(height) => ("after_height", height.to_string()),
             FeedPosition::Cursor(cursor) => ("after", cursor.clone()),
         };
-        let page: AtHeight<MovementPage> =
-            self.parse_reply(self.send_read("/v1/movements", &[parameter], wait_s)?, 0)?;
-        Ok(page.content)
+        self.read_after_wait("/v1/movements", &[parameter], wait_s)
     }
 
     /// Returns the sheet for a count at the node's depot that starts now.
@@ -142,11 +137,6 @@ impl Client {
 
     /// Returns the officers, the next nonce and the latest operations.
     pub fn get_admin_view(&self) -> Result<AtHeight<AdminView>, ClientError> {
-        self.read_admin_view()
-    }
-
-    /// Like [`Client::get_admin_view`], for a type with only the fields that the caller needs.
-    pub fn read_admin_view<T: DeserializeOwned>(&self) -> Result<T, ClientError> {
         self.read("/v1/admin", &[])
     }
 

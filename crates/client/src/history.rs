@@ -1,5 +1,7 @@
 //! What a client remembers about one chain: its highest height, and the height and depot of each entry's first try.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::thread;
@@ -60,6 +62,18 @@ impl History {
             let query =
                 "INSERT INTO heights_v1 VALUES (?1, ?2) ON CONFLICT DO UPDATE SET height = ?2 WHERE height < ?2";
             connection.execute(query, params![self.chain_id, height]).map(drop)
+        })
+    }
+
+    /// Lowers the highest height, and that of each first try, to `height`.
+    pub(crate) fn lower_height(&self, height: u64) -> Result<(), ClientError> {
+        self.run_query(|connection| {
+            let transaction = connection.unchecked_transaction()?;
+            for table in ["heights_v1", "first_tries_v1"] {
+                let update = format!("UPDATE {table} SET height = ?2 WHERE chain_id = ?1 AND height > ?2");
+                transaction.execute(&update, params![self.chain_id, height])?;
+            }
+            transaction.commit()
         })
     }
 
@@ -195,6 +209,15 @@ impl History {
 
 fn open_database(path: &Path) -> rusqlite::Result<Connection> {
     let connection = Connection::open(path)?;
+    if path != Path::new(History::IN_MEMORY_PATH) {
+        // The entries have cards. SQLite gives a new log the mode of the database.
+        for suffix in ["", "-wal"] {
+            let mut file_path = path.as_os_str().to_owned();
+            file_path.push(suffix);
+            // The log may be absent, and another user's file keeps its mode.
+            let _ = fs::set_permissions(file_path, Permissions::from_mode(0o600));
+        }
+    }
     connection.busy_timeout(BUSY_TIMEOUT)?;
     let deadline = Instant::now() + BUSY_TIMEOUT;
     // A change of the journal mode does not use the busy timeout.

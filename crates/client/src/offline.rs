@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use serde::Serialize;
 use serde_json::{Map, Value};
-use slotledger_http_api::{EntryReply, EntryStatus, OfflineCounter, OfflineCounterUpdate};
+use slotledger_http_api::{AtHeight, EntryReply, EntryStatus, OfflineCounter, OfflineCounterUpdate};
 
 use crate::client::Client;
 use crate::error::ClientError;
@@ -18,8 +18,8 @@ type KeptEntry = (String, Map<String, Value>);
 
 impl Client {
     /// Returns the state of the offline counter, in every state of the node.
-    pub fn get_offline_counter(&self) -> Result<OfflineCounter, ClientError> {
-        self.parse_reply(self.send_get("/v1/offline-counter", &[], 0)?, 0)
+    pub fn get_offline_counter(&self) -> Result<AtHeight<OfflineCounter>, ClientError> {
+        self.parse_reply(self.send_read("/v1/offline-counter", &[], 0)?, 0)
     }
 
     /// Opens or closes the offline counter, or states that every device has resent.

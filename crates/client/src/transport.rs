@@ -29,8 +29,17 @@ impl Client {
     /// Reads JSON whose `height` is the height that it reflects, and checks that against `min_height`. Refuses a stale
     /// reply unless the client or `query` allows that.
     pub fn read<T: DeserializeOwned>(&self, path: &str, query: &[(&str, String)]) -> Result<T, ClientError> {
+        self.read_after_wait(path, query, 0)
+    }
+
+    pub(crate) fn read_after_wait<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &[(&str, String)],
+        wait_s: u64,
+    ) -> Result<T, ClientError> {
         let min_height = self.history.get_height()?;
-        let reply: Value = self.parse_reply(self.send_read(path, query, 0)?, min_height)?;
+        let reply: Value = self.parse_reply(self.send_read(path, query, wait_s)?, min_height)?;
         match reply["stale_reason"].as_str() {
             Some(reason) if !self.allows_stale && query.iter().all(|(name, _)| *name != "allow_stale") => {
                 Err(ClientError::StaleNode(reason.into()))

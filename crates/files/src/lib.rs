@@ -1,9 +1,9 @@
 //! Reading and durably writing files, with the path in every error.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+use std::fs::{self, File, OpenOptions, Permissions};
+use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt as _, OpenOptionsExt as _};
+use std::os::unix::fs::{MetadataExt as _, OpenOptionsExt as _, PermissionsExt as _};
 use std::path::Path;
 
 use anyhow::Context;
@@ -103,6 +103,19 @@ pub fn create_durable_directory(directory: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Removes the permissions of the group and of others from `path`. It has no effect on another user's file, or on a file
+/// system without permissions.
+pub fn restrict_to_owner(path: &Path) -> io::Result<()> {
+    let mode = fs::metadata(path)?.mode();
+    if mode & 0o077 == 0 {
+        return Ok(());
+    }
+    match fs::set_permissions(path, Permissions::from_mode(mode & !0o077)) {
+        Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | Unsupported) => Ok(()),
+        result => result,
+    }
 }
 
 /// Durably creates and opens the directory of `path`.

@@ -22,6 +22,12 @@ pub enum DateSource {
 pub struct DateReply {
     /// The height of the node's ledger.
     pub height: u64,
+    /// Whether the node may be far behind, or is below `min_height`. The ledger's date may then be later.
+    #[serde(default)]
+    pub stale: bool,
+    /// Why the reply is stale.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stale_reason: Option<String>,
     /// The ledger's date.
     pub date: Date,
     /// The valley's local time minus UTC.

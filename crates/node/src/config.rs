@@ -37,6 +37,9 @@ pub struct Config {
     /// The address of the HTTP API.
     #[serde(default = "Config::get_default_listen_address")]
     pub listen_address: SocketAddr,
+    /// Whether `listen_address` may be other than loopback without `tls`, so that tokens travel in clear text.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub allow_clear_text: bool,
     /// The UDP address of the medium, as `host:port`. A node with a physical radio has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub medium_address: Option<String>,
@@ -114,6 +117,14 @@ pub struct Token {
     pub token: String,
 }
 
+impl Token {
+    /// Returns the path of the empty file that marks this secret as revoked. No backup of the configuration includes it.
+    pub(crate) fn get_revocation_path(&self, data_directory: &Path) -> PathBuf {
+        let hash = blake3::derive_key("slotledger revoked token", self.token.as_bytes());
+        data_directory.join(format!("revoked-{}", hex::encode(&hash[..16])))
+    }
+}
+
 /// The reason why the configuration file or a file that it names is unusable.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -164,12 +175,19 @@ impl Config {
         for path in required_paths.into_iter().chain(&mut config.commit_log_file).chain(tls_paths) {
             *path = directory.join(&path);
         }
+        // The file may be a backup from before a revocation.
+        config.tokens.retain(|token| !token.get_revocation_path(&config.data_dir).exists());
         Ok(config)
     }
 
     /// Returns the `listen_address` of a file that sets none.
     pub fn get_default_listen_address() -> SocketAddr {
         ([127, 0, 0, 1], 7001).into()
+    }
+
+    /// Returns whether other hosts would reach the API without TLS, although `allow_clear_text` is not set.
+    pub fn needs_clear_text_setting(&self) -> bool {
+        !self.listen_address.ip().to_canonical().is_loopback() && self.tls.is_none() && !self.allow_clear_text
     }
 
     /// Reads `genesis_file`.

@@ -9,6 +9,7 @@ use slotledger_http_api::Role;
 use toml_edit::{ArrayOfTables, DocumentMut, Item};
 
 use crate::config::{Config, Token};
+use crate::vote_record::sync_parent_directory;
 
 const MAX_NAME_BYTES: usize = 200;
 /// Each request is compared with every token.
@@ -68,11 +69,14 @@ pub fn add_token(path: &Path, name: &str, role: Role) -> Result<Token, TokenErro
     Ok(token)
 }
 
-/// Removes every token of `name` from the configuration file at `path`. With `keeps_supervisor`, one must be left.
+/// Removes every token of `name` from the configuration file at `path`, and marks it as revoked in the data directory.
+/// With `keeps_supervisor`, a supervisor must be left.
 pub fn revoke_token(path: &Path, name: &str, keeps_supervisor: bool) -> Result<(), TokenError> {
+    let mut marker_paths = Vec::new();
     edit_config(path, |config, document| {
-        let others = Vec::from_iter(config.tokens.iter().filter(|token| !is_same_name(&token.name, name)));
-        if others.len() == config.tokens.len() {
+        let (revoked, others): (Vec<_>, Vec<_>) =
+            config.tokens.iter().partition(|token| is_same_name(&token.name, name));
+        if revoked.is_empty() {
             let holders = others.iter().map(|token| token.name.clone()).collect();
             return Err(TokenError::UnknownName { name: name.into(), holders });
         }
@@ -81,8 +85,17 @@ pub fn revoke_token(path: &Path, name: &str, keeps_supervisor: bool) -> Result<(
         }
         let tables = get_token_tables(document);
         tables.retain(|table| !table["name"].as_str().is_some_and(|other| is_same_name(other, name)));
+        if config.data_dir.is_dir() {
+            marker_paths.extend(revoked.iter().map(|token| token.get_revocation_path(&config.data_dir)));
+        }
         Ok(())
-    })
+    })?;
+    for marker_path in marker_paths {
+        File::create_new(&marker_path).and_then(|_| sync_parent_directory(&marker_path)).with_context(|| {
+            format!("the token is revoked, but a backup could restore it: cannot create {}", marker_path.display())
+        })?;
+    }
+    Ok(())
 }
 
 fn is_same_name(left: &str, right: &str) -> bool {

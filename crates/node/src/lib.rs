@@ -9,6 +9,7 @@
 
 mod airtime_marker;
 mod block_store;
+mod clear_text;
 mod clock_steps;
 mod commit_log;
 mod config;
@@ -47,7 +48,7 @@ pub use restore::{Loss, RestoreError, RestoreSummary, restore, restore_with_loss
 pub use runtime::{Server, check_files, configure_allocator, run, wait_for_signal};
 pub use slotledger_core_api::TrustedCommittee;
 pub use slotledger_http_api::{Role, decode_history};
-pub use storage::{StorageError, StorageFault};
+pub use storage::{StorageError, StorageFault, read_certified_state};
 pub use trusted_committee::{TrustedCommitteeError, write_trusted_committee};
 pub use vote_record::{
     VoteRecordError, adopt_vote_record, create_founding_marker, create_vote_record, move_founding_marker, record_join,

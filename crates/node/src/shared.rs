@@ -83,6 +83,11 @@ impl Shared {
         self.replica.lock().find_lag_reason(view, status, self.driver.read_uptime_us())
     }
 
+    /// Like [`Self::find_lag_reason`], and asks the core for its status.
+    pub fn read_lag_reason(&self, view: &View) -> Option<StaleReason> {
+        self.driver.get_status().and_then(|(status, _)| self.find_lag_reason(view, &status))
+    }
+
     /// Makes the replica's state of the offline counter durable.
     pub async fn store_offline_state(&self) -> Result<(), OfflineRecordError> {
         let mut stored_state = self.stored_offline_state.lock().await;

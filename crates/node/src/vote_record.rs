@@ -274,7 +274,28 @@ pub(crate) fn check_record_file_system(config: &Config) -> Result<(), VoteRecord
 /// Like [`check_record_file_system`], but creates no record. Without one, the key's file stands for it.
 pub(crate) fn inspect_record_file_system(config: &Config) -> Result<(), VoteRecordError> {
     let path = get_record_path(&config.secret_key_file);
+    check_write_access(&config.secret_key_file)
+        .map_err(|cause| VoteRecordError::Record { path: path.clone(), cause })?;
     check_file_system(config, if path.exists() { path } else { config.secret_key_file.clone() })
+}
+
+/// Fails unless the key's owner, who is the node's user, can create files beside it. The caller may be another user.
+fn check_write_access(secret_key_file: &Path) -> io::Result<()> {
+    let directory_path = path::absolute(secret_key_file)?.with_file_name("");
+    if rustix::fs::statvfs(&directory_path)?.f_flag.contains(rustix::fs::StatVfsMountFlags::RDONLY) {
+        return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+    }
+    let (key, directory) = (secret_key_file.metadata()?, directory_path.metadata()?);
+    let write_bit = match (directory.uid() == key.uid(), directory.gid() == key.gid()) {
+        (true, _) => 0o200,
+        (false, true) => 0o020,
+        (false, false) => 0o002,
+    };
+    if key.uid() == 0 || directory.mode() & write_bit != 0 {
+        return Ok(());
+    }
+    let message = format!("user {}, who owns the key, cannot write {}", key.uid(), directory_path.display());
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, message))
 }
 
 fn check_file_system(config: &Config, path: PathBuf) -> Result<(), VoteRecordError> {

@@ -21,9 +21,12 @@ pub const TAKEOVER_SERVICE_NAME: &str = "slotledger-takeover.service";
 
 /// It precedes `/usr/bin` in the search paths of shells and of systemd, so a takeover changes no file of a package.
 const EXECUTABLE_DIRECTORY: &str = "usr/local/bin";
+const PACKAGE_DIRECTORY: &str = "usr/bin";
 /// It has a copy of the last accepted release file. The node's user cannot write there.
 const RECORD_DIRECTORY: &str = "usr/local/share/slotledger";
 const UNIT_DIRECTORY: &str = "etc/systemd/system";
+/// Lets the node write beside its key, which the units of releases before 0.3.0 forbid.
+const DROP_IN_PATH: &str = "slotledger.service.d/key-directory.conf";
 
 const INSTALLED_FILE: &str = "slotledger";
 const STAGED_FILE: &str = "slotledger-staged";
@@ -57,13 +60,22 @@ impl Host {
         has_record.then(|| Ok(HostState { release: Release::read(&directory)?, is_staged })).transpose()
     }
 
+    /// Returns the executable that the node's unit starts.
+    pub fn find_installed_executable(&self) -> Option<PathBuf> {
+        let paths =
+            [EXECUTABLE_DIRECTORY, PACKAGE_DIRECTORY].map(|it| self.root_directory.join(it).join(INSTALLED_FILE));
+        paths.into_iter().find(|path| path.exists())
+    }
+
     /// Stages this architecture's executable from `directory`. The caller has verified the signatures on `release`.
     ///
-    /// `check_executable` gets a copy that has the signed hash, and `enable_unit` must enable [`TAKEOVER_SERVICE_NAME`].
+    /// `check_executable` gets a copy that has the signed hash, and `enable_unit` must enable [`TAKEOVER_SERVICE_NAME`]
+    /// and reload the units.
     pub fn stage_release(
         &self,
         release: &Release,
         directory: &Path,
+        secret_key_path: &Path,
         check_executable: impl FnOnce(&Path) -> anyhow::Result<()>,
         enable_unit: impl FnOnce() -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
@@ -77,7 +89,7 @@ impl Host {
             .with_context(|| format!("cannot copy {} to {}", source_path.display(), temporary_path.display()))
             .and_then(|()| release.check_file(&name, &temporary_path))
             .and_then(|()| check_executable(&temporary_path))
-            .and_then(|()| self.install_unit(enable_unit))
+            .and_then(|()| self.install_units(secret_key_path, enable_unit))
             .and_then(|()| {
                 let record_path = self.root_directory.join(RECORD_DIRECTORY).join(RELEASE_FILE);
                 replace_file(&record_path, &release.text, Access::Public)
@@ -125,6 +137,15 @@ impl Host {
     fn check_successor(&self, release: &Release) -> anyhow::Result<()> {
         let Some(state) = self.read_state()?.filter(|state| state.release != *release) else { return Ok(()) };
         let (last, next) = (state.release.manifest(), release.manifest());
+        // The node's user can replace the genesis file, and with it the officers, but not this record.
+        ensure!(
+            next.chain_id == last.chain_id,
+            "the release is for the chain {}, but this host has accepted one for the chain {}; if you have moved the host \
+             to another ledger, delete {}",
+            hex::encode(next.chain_id),
+            hex::encode(last.chain_id),
+            self.root_directory.join(RECORD_DIRECTORY).display()
+        );
         ensure!(
             next.created_at > last.created_at,
             "the release file was created at {}, but this host has accepted a later one, of {} for release {}",
@@ -142,8 +163,13 @@ impl Host {
         Ok(())
     }
 
-    fn install_unit(&self, enable_unit: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    fn install_units(
+        &self,
+        secret_key_path: &Path,
+        enable_unit: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let directory = self.root_directory.join(UNIT_DIRECTORY);
+        replace_file(&directory.join(DROP_IN_PATH), &format_drop_in(secret_key_path)?, Access::Public)?;
         let unit = include_str!("slotledger-takeover.service");
         replace_file(&directory.join(TAKEOVER_SERVICE_NAME), unit, Access::Public)?;
         let links_directory = directory.join("multi-user.target.wants");
@@ -197,6 +223,24 @@ impl Host {
         let directory = self.root_directory.join(EXECUTABLE_DIRECTORY);
         sync_directory(&directory).with_context(|| format!("cannot sync {}", directory.display()))
     }
+}
+
+fn format_drop_in(secret_key_path: &Path) -> anyhow::Result<String> {
+    let key_path = std::path::absolute(secret_key_path)?;
+    let directory = key_path.with_file_name("");
+    let directory = fs::canonicalize(&directory).with_context(|| format!("cannot read {}", directory.display()))?;
+    let key_path = directory.join(key_path.file_name().unwrap_or_default());
+    let is_special = |character: char| character.is_control() || "\"\\%".contains(character);
+    ensure!(
+        key_path.to_str().is_some_and(|text| !text.contains(is_special)),
+        "secret_key_file is {key_path:?}, which a systemd unit cannot name; use a path without \", \\ and %"
+    );
+    Ok(format!(
+        "# Written by `slotledger release install`. The node writes its vote record beside its secret key.\n\
+         [Service]\nReadWritePaths=\"-{}\"\nReadOnlyPaths=\"-{}\"\n",
+        directory.display(),
+        key_path.display()
+    ))
 }
 
 fn sync_directory(directory: &Path) -> io::Result<()> {

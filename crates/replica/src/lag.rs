@@ -9,17 +9,24 @@ use crate::view::StaleReason;
 const LAG_EXTENSION_US: i64 = 6_000_000;
 /// A peer that is further behind may have lost the blocks that it signed.
 const MAX_PEER_LAG_BLOCKS: u64 = 2;
+/// A node that lacks no more verified blocks than this may be only a round or two late.
+const MAX_OWN_LAG_BLOCKS: u64 = 4;
+/// The time within which it must then get them.
+const OWN_LAG_TIMEOUT_US: i64 = 6_000_000;
 
 #[derive(Default)]
 pub(crate) struct LagMonitor {
     /// The last lag that a status showed, and its monotonic time.
     last_lag: Option<(StaleReason, i64)>,
+    /// The first verified height that the node still lacks, and the monotonic time at which it learned of it.
+    awaited_height: Option<(u64, i64)>,
 }
 
 impl LagMonitor {
     pub fn find_reason(&mut self, ledger: &Ledger, status: &Status, now_us: i64) -> Option<StaleReason> {
+        let is_behind = self.update_awaited_height(ledger.height(), status.verified_height, now_us);
         let reason = match status.state {
-            _ if status.is_resuming => StaleReason::Lagging,
+            _ if status.is_resuming || is_behind => StaleReason::Lagging,
             State::CatchingUp => StaleReason::Lagging,
             State::Synchronizing => StaleReason::CutOff,
             State::NoQuorum | State::Electing | State::Stalled if status.local_fault.is_none() => {
@@ -33,6 +40,14 @@ impl LagMonitor {
         };
         self.last_lag = Some((reason, now_us));
         Some(reason)
+    }
+
+    /// Returns whether a node at `height` lacks many blocks up to `verified_height`, or has lacked one for long.
+    fn update_awaited_height(&mut self, height: u64, verified_height: u64, now_us: i64) -> bool {
+        let earlier_height = self.awaited_height.filter(|&(awaited_height, _)| awaited_height > height);
+        self.awaited_height = (verified_height > height).then(|| earlier_height.unwrap_or((verified_height, now_us)));
+        verified_height > height + MAX_OWN_LAG_BLOCKS
+            || self.awaited_height.is_some_and(|(_, time_us)| now_us - time_us >= OWN_LAG_TIMEOUT_US)
     }
 }
 

@@ -9,10 +9,10 @@ use slotledger_ceremony::read_secret_key;
 use slotledger_client::Client;
 use slotledger_crypto::Scheme;
 use slotledger_http_api::PendingProposals;
-use slotledger_ledger::{AdminError, DecidedProposal};
+use slotledger_ledger::{AdminError, DecidedProposal, replace_hidden_characters};
 
 use super::messages::commit_message;
-use super::pending::{VerifiedProposal, replace_control_characters};
+use super::pending::VerifiedProposal;
 use super::preconditions::{check_bundle, check_quorum, fetch_chain_id};
 use crate::bulk_submission::TimeoutArguments;
 use crate::connection::ConnectionArguments;
@@ -117,12 +117,12 @@ fn print_decision(decided: &DecidedProposal, is_json: bool) -> anyhow::Result<()
             }
         };
         if !is_json {
-            print_line(replace_control_characters(&format!("nonce {nonce}: {text}")))?;
+            print_line(replace_hidden_characters(&format!("nonce {nonce}: {text}")))?;
         }
     }
     if is_json {
         print_json(&json!({"id": id, "status": "decided", "nonces": nonces, "results": results}))?;
     }
-    ensure!(errors.is_empty(), replace_control_characters(&errors.join("; ")));
+    ensure!(errors.is_empty(), replace_hidden_characters(&errors.join("; ")));
     Ok(())
 }

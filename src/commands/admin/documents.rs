@@ -92,7 +92,8 @@ impl ProposalFile {
     }
 
     pub fn write_and_print(&self, path: &Path, is_json: bool) -> anyhow::Result<()> {
-        create_file(path, &format_json(self)?, Access::Public)?;
+        // A proposal may name cards.
+        create_file(path, &format_json(self)?, Access::Secret)?;
         self.print(is_json)
     }
 

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use serde_json::{Value, json};
 use slotledger_crypto::Digest;
-use slotledger_ledger::{AdminError, Fingerprint, Labels, PendingProposal, Proposal};
+use slotledger_ledger::{AdminError, Fingerprint, Labels, PendingProposal, Proposal, replace_hidden_characters};
 
 use super::preconditions::fetch_chain_id;
 use crate::connection::ConnectionArguments;
@@ -50,7 +50,7 @@ impl VerifiedProposal {
 
     /// Returns why an approval would be in vain.
     pub fn find_error(&self) -> Option<String> {
-        let node_error = || self.reply.error.as_deref().map(replace_control_characters);
+        let node_error = || self.reply.error.as_deref().map(replace_hidden_characters);
         self.content.as_ref().err().map(AdminError::to_string).or_else(node_error)
     }
 
@@ -70,7 +70,7 @@ impl VerifiedProposal {
         // Unsigned text is quoted, so that it cannot pass for a part of the proposal.
         lines.push(format!("{} of {threshold} approvals: {approver_names:?}", approver_names.len()));
         lines.extend(self.find_error().map(|error| format!("it cannot be approved: {error}")));
-        Vec::from_iter(lines.iter().map(|line| replace_control_characters(line))).join("\n  ")
+        Vec::from_iter(lines.iter().map(|line| replace_hidden_characters(line))).join("\n  ")
     }
 
     pub fn to_json(&self) -> Value {
@@ -94,11 +94,6 @@ impl VerifiedProposal {
         let Ok((proposals, labels)) = &self.content else { return Vec::new() };
         proposals.iter().map(|proposal| proposal.describe_effect(labels)).collect()
     }
-}
-
-/// A control character in a node's text could hide or overwrite a line on a terminal.
-pub fn replace_control_characters(text: &str) -> String {
-    text.replace(char::is_control, "\u{fffd}")
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {

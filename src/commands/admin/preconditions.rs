@@ -8,9 +8,8 @@ use hex::FromHex;
 use slotledger_client::Client;
 use slotledger_crypto::Digest;
 use slotledger_http_api::{DepotCondition, DepotHealth, ProposalPrediction, Signer, Signers};
-use slotledger_ledger::{Committee, JOINING_WEIGHT, Operation, Proposal};
+use slotledger_ledger::{Committee, JOINING_WEIGHT, Operation, Proposal, replace_hidden_characters};
 
-use super::pending::replace_control_characters;
 use crate::output::print_diagnostic;
 
 /// This many registrations fit in the body of a request.
@@ -44,7 +43,7 @@ pub fn check_bundle(client: &Client, proposals: &[Proposal]) -> anyhow::Result<(
     if proposals.len() > 1
         && let Some(error) = find_predicted_error(client, proposals)?
     {
-        print_diagnostic(format!("warning: the ledger would now drop {}", replace_control_characters(&error)));
+        print_diagnostic(format!("warning: the ledger would now drop {}", replace_hidden_characters(&error)));
     }
     Ok(())
 }

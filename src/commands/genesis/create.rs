@@ -15,7 +15,7 @@ use crate::commands::import::FormatArguments;
 use crate::key_files::{pair_depot_keys, read_named_keys};
 use crate::output::{print_json, print_table};
 
-/// As the organizer, write genesis.json and link-keys.json; neither is secret
+/// As the organizer, write genesis.json and link-keys.json; with --register, genesis.json has every card
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A TOML file of utc_offset, [[items]], [[recipients]], [[depots]] and a late_issues table

@@ -86,7 +86,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         };
         create_node_directory(&arguments.output_directory, index, &link_key, settings)?;
     }
-    if !record_join(&Config::load(&config_path)?, &secret_key.public_key(), genesis.chain_id())? && is_new_config {
+    let config = Config::load(&config_path)?;
+    if config.needs_clear_text_setting() {
+        print_diagnostic(format!(
+            "note: other hosts can reach {}, so add a [tls] table to {} before you start the node. To let tokens travel in \
+             clear text instead, put `allow_clear_text = true` at its top.",
+            config.listen_address,
+            config_path.display()
+        ));
+    }
+    if !record_join(&config, &secret_key.public_key(), genesis.chain_id())? && is_new_config {
         print_diagnostic(
             "note: this key may have been used before, because its .votes file is missing, is a copy or names this \
              ledger. With an empty data directory, the node votes only after the others have committed its start. If no \

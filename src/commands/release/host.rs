@@ -30,14 +30,6 @@ pub struct InstallArguments {
     /// This host's clock must agree
     #[arg(long, value_name = "TIME")]
     current_time: String,
-    /// The node's configuration file, which the new release checks
-    #[arg(
-        long = "config",
-        env = "SLOTLEDGER_CONFIG",
-        value_name = "FILE",
-        default_value = "/etc/slotledger/node.toml"
-    )]
-    config_path: PathBuf,
     #[command(flatten)]
     host: HostArguments,
     #[command(flatten)]
@@ -51,10 +43,17 @@ impl HostArguments {
 }
 
 pub fn install_release(arguments: &InstallArguments) -> anyhow::Result<Report> {
-    let SignedRelease { release, signer_summary, running_version } = arguments.source.read_signed_release()?;
-    let manifest = release.manifest();
+    let SignedRelease { release, signer_summary, config } = arguments.source.read_signed_release()?;
+    let (host, manifest) = (arguments.host.open_host(), release.manifest());
     let version = &manifest.version;
-    ensure!(*version > running_version, "release {version} is not later than {running_version}, which the node runs");
+    if let Some(path) = host.find_installed_executable() {
+        let installed_version = read_version(&path)?;
+        ensure!(
+            *version > installed_version,
+            "release {version} is not later than {installed_version}, which is installed as {}",
+            path.display()
+        );
+    }
     let clock = read_clock().with_timezone(manifest.takeover_time.offset());
     check_clock(clock, &arguments.current_time)?;
     // Once accepted, such a file would exclude every file that is created before that time.
@@ -63,10 +62,11 @@ pub fn install_release(arguments: &InstallArguments) -> anyhow::Result<Report> {
         "the release file was created at {}, which is in the future; correct the organizer's clock and create it again",
         manifest.created_at
     );
-    arguments.host.open_host().stage_release(
+    host.stage_release(
         &release,
         &arguments.source.directory,
-        |path| check_executable(path, version, &arguments.config_path),
+        &config.secret_key_file,
+        |path| check_executable(path, version, &arguments.source.config_path),
         || run_systemctl(&["enable", TAKEOVER_SERVICE_NAME]),
     )?;
     run_systemctl(&["restart", TAKEOVER_SERVICE_NAME])?;
@@ -121,15 +121,20 @@ fn report_no_staged_release(explanation: &str) -> Report {
 
 /// Finds while the technician is present what would stop the new release at the takeover.
 fn check_executable(path: &Path, version: &Version, config_path: &Path) -> anyhow::Result<()> {
-    let output = run_command(Command::new(path).arg("--version")).context("the release does not run on this host")?;
+    let actual_version = read_version(path).context("the release does not run on this host")?;
     ensure!(
-        output.trim() == format!("slotledger {version}"),
-        "the release file names version {version}, but its executable is {:?}",
-        output.trim()
+        actual_version == *version,
+        "the release file names version {version}, but its executable is \"slotledger {actual_version}\""
     );
     run_command(Command::new(path).args(["node", "--check", "--config"]).arg(config_path))
         .with_context(|| format!("release {version} would not start with this node's files"))?;
     Ok(())
+}
+
+fn read_version(executable_path: &Path) -> anyhow::Result<Version> {
+    let output = run_command(Command::new(executable_path).arg("--version"))?;
+    let version = output.trim().strip_prefix("slotledger ").and_then(|text| text.parse().ok());
+    version.with_context(|| format!("{} prints {:?} instead of a version", executable_path.display(), output.trim()))
 }
 
 fn run_systemctl(arguments: &[&str]) -> anyhow::Result<()> {

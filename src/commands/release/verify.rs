@@ -3,72 +3,62 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use serde::Deserialize;
-use slotledger_crypto::Digest;
-use slotledger_ledger::Officers;
-use slotledger_release::{Release, Version, verify_signatures};
+use slotledger_node::{Config, read_certified_state};
+use slotledger_release::{Release, verify_signatures};
 
 use super::Report;
-use crate::connection::ConnectionArguments;
 
-/// Check a release directory against the officers that a node knows; this changes nothing
+/// On a node's host, check a release directory against the officers in that node's data; this changes nothing
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The release directory
     #[arg(value_name = "DIR")]
     pub directory: PathBuf,
-    #[command(flatten)]
-    connection: ConnectionArguments,
+    /// The node's configuration file
+    #[arg(
+        long = "config",
+        env = "SLOTLEDGER_CONFIG",
+        value_name = "FILE",
+        default_value = "/etc/slotledger/node.toml"
+    )]
+    pub config_path: PathBuf,
+    /// Has no effect, since any process may answer at a port
+    #[arg(long, aliases = ["token", "state-dir", "ca-certificate"], hide = true)]
+    url: Vec<String>,
 }
 
-/// The fields of the node's replies that every release has, since the node may run an earlier one.
-#[derive(Deserialize)]
-struct NodeIdentity {
-    #[serde(with = "hex")]
-    chain_id: Digest,
-    software_version: String,
-    height: u64,
-    state: String,
-}
-
-#[derive(Deserialize)]
-struct Administration {
-    officers: Officers,
-}
-
-/// A release file that enough of the node's officers have signed.
+/// A release file that enough of the ledger's officers have signed.
 pub struct SignedRelease {
     pub release: Release,
     /// How many officers have signed, and how recent the node's list of them is.
     pub signer_summary: String,
-    /// The version that the node runs.
-    pub running_version: Version,
+    pub config: Config,
 }
 
 impl Arguments {
     pub fn read_signed_release(&self) -> anyhow::Result<SignedRelease> {
         let release = Release::read(&self.directory)?;
-        // A node that has missed a takeover is cut off. The client's history belongs to the installed release.
-        let client = self.connection.create_client()?.with_stale_reads(true);
-        let identity: NodeIdentity = client.read_status().context("cannot ask the node for its ledger")?;
+        let config = Config::load(&self.config_path)
+            .context("the officers are read from a node's data, so run this as root on a node's host")?;
+        let genesis = config.load_genesis()?;
         ensure!(
-            release.manifest().chain_id == identity.chain_id,
+            release.manifest().chain_id == genesis.chain_id(),
             "the release is for the chain {}, but the node has the chain {}",
             hex::encode(release.manifest().chain_id),
-            hex::encode(identity.chain_id)
+            hex::encode(genesis.chain_id())
         );
+        let ledger = read_certified_state(&config.data_dir, &genesis, config.index)
+            .context("cannot verify the ledger's officers")?;
+        let (height, date) = (ledger.height(), ledger.date());
         ensure!(
-            identity.height > 0,
+            height > 0,
             "the node has no block, so it knows only the officers of the genesis, who may have been replaced; let it catch \
              up, or run `slotledger restore`"
         );
-        let Administration { officers } = client.read_admin_view().context("cannot ask the node for its officers")?;
-        let signer_count = verify_signatures(&release, &self.directory, &officers)?;
-        let running_version = identity.software_version.parse().context("the node's software_version is invalid")?;
-        let NodeIdentity { height, state, .. } = identity;
+        let signer_count = verify_signatures(&release, &self.directory, &ledger.get_admin_view().officers)?;
         let signer_summary =
-            format!("{signer_count} officers have signed the release, by the node's list at height {height} ({state})");
-        Ok(SignedRelease { release, signer_summary, running_version })
+            format!("{signer_count} officers have signed the release, by the node's list at height {height} ({date})");
+        Ok(SignedRelease { release, signer_summary, config })
     }
 }
 

@@ -14,16 +14,29 @@ pub struct NetworkHeight {
     /// The height in the latest plan, and when that arrived.
     plan_height: (u64, LocalTime),
     current_time: LocalTime,
+    /// When a quorum last certified a proposal on this node's own blocks.
+    certificate_time: Option<LocalTime>,
 }
 
 impl NetworkHeight {
     pub fn new(now: LocalTime) -> Self {
-        Self { confirmed_height: 0, plan_height: (0, now), current_time: now }
+        Self { confirmed_height: 0, plan_height: (0, now), current_time: now, certificate_time: None }
     }
 
     /// Returns the greatest height that an honest node has reported.
     pub fn confirmed_height(&self) -> u64 {
         self.confirmed_height
+    }
+
+    /// Returns [`Self::confirmed_height`], or 0 just after a certificate. Its signatures outweigh heartbeats, which an
+    /// insider can forge.
+    pub fn get_verified_height(&self, now: LocalTime) -> u64 {
+        let is_certified = self.certificate_time.is_some_and(|time| now - time < PLAN_HEIGHT_TIMEOUT_US);
+        if is_certified { 0 } else { self.confirmed_height }
+    }
+
+    pub fn record_certificate(&mut self, now: LocalTime) {
+        self.certificate_time = Some(now);
     }
 
     /// Returns the last time at which this node either did not lag or heard nobody.

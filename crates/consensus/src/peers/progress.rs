@@ -77,6 +77,18 @@ impl PeerProgress {
         self.position
     }
 
+    /// Returns the peer's committed height, as far as its reports show it.
+    pub fn estimate_height(&self) -> Option<u64> {
+        let claimed_height = match self.position {
+            Some(Position::Chain(height)) => Some(height),
+            _ => None,
+        };
+        // A node that follows the plans has at least their height, which its last heartbeat may predate.
+        let follows_plans = self.report_time.slot() > self.heartbeat_slot && !self.is_lagging();
+        let lead_blocks = u64::from(matches!(self.report.progress, Progress::Ahead(_)));
+        claimed_height.max(follows_plans.then_some(self.report_height + lead_blocks))
+    }
+
     /// Returns the position in its latest heartbeat. Unlike a report, that cannot come from a forged summary.
     pub fn own_position(&self) -> Option<Position> {
         self.own_position
@@ -170,6 +182,23 @@ impl PeerProgress {
         if let Some(profile) = &mut self.profile {
             profile.is_disk_lost = false;
             profile.is_deaf &= !has_voted;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reply_to_the_plan_of_a_lagging_leader_does_not_lower_the_height_of_a_peer() {
+        for (heartbeat_height, progress, expected_height) in
+            [(90, Progress::READY, 90), (5, Progress::READY, 10), (10, Progress::Ahead(1), 11)]
+        {
+            let mut peer =
+                PeerProgress { position: Some(Position::Chain(heartbeat_height)), ..PeerProgress::default() };
+            peer.record_report(Report { progress, ..Report::default() }, 10, GridTime::of_slot(1), true);
+            assert_eq!(peer.estimate_height(), Some(expected_height), "{progress:?}");
         }
     }
 }

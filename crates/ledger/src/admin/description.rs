@@ -17,8 +17,8 @@ impl Proposal {
 
     /// Returns one line with the effective time, the operation's name and its effect.
     pub fn describe_effect(&self, labels: &Labels) -> String {
-        // An operation's text is not validated before it commits, and a control character could hide a part of the line.
-        let effect = Describer { labels }.describe_operation(&self.operation).replace(char::is_control, "\u{fffd}");
+        // An operation's text is not validated before it commits.
+        let effect = super::replace_hidden_characters(&Describer { labels }.describe_operation(&self.operation));
         format!("effective {}: {}: {effect}", self.describe_effective_time(), self.operation.name())
     }
 

@@ -15,9 +15,11 @@ mod publication;
 mod rotation;
 mod update;
 mod update_resolution;
+mod visible_text;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::visible_text::replace_hidden_characters;
 pub use self::{
     bundle::{BUNDLE_RULE_VERSION, Bundle, MAX_BUNDLE_OPERATIONS},
     keys::{Officers, ProvenKey},

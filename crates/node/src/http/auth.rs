@@ -20,12 +20,15 @@ use crate::config::{Config, ConfigError, Token};
 pub(super) struct Principal {
     pub name: String,
     pub role: slotledger_http_api::Role,
+    /// Held by the one request of this token that may have a large body.
+    pub body_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 struct Account {
     token: Token,
     rate_limiter: DefaultDirectRateLimiter,
     reply_budget: ReplyBudget,
+    body_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -57,6 +60,7 @@ impl Authenticator {
                     token: token.clone(),
                     rate_limiter: RateLimiter::direct(Quota::per_second(self.config.limits.requests_per_s)),
                     reply_budget: ReplyBudget::new(Arc::clone(&self.node_reply_budget)),
+                    body_lock: Arc::default(),
                 })
             })
         };
@@ -139,6 +143,7 @@ pub(super) async fn authenticate_request(
         let requests_per_s = authenticator.config.limits.requests_per_s;
         Problem::too_many_requests(format!("the token exceeds {requests_per_s} requests per second"), 1)
     })?;
-    request.extensions_mut().insert(Principal { name: account.token.name.clone(), role: account.token.role });
+    let (name, role, body_lock) = (account.token.name.clone(), account.token.role, Arc::clone(&account.body_lock));
+    request.extensions_mut().insert(Principal { name, role, body_lock });
     account.reply_budget.charge_response(next.run(request).await).await
 }

@@ -10,12 +10,15 @@ use slotledger_replica::{DateRefusal, HostClock};
 use super::auth::Principal;
 use super::extract::{JsonObject, SharedState};
 use super::problem::Problem;
+use super::reading::{ReadParameters, ReadSnapshot, Readable};
 use crate::shared::Shared;
 
 /// Get the ledger's date and the depot's
-#[utoipa::path(get, path = "/v1/date", responses((status = 200, description = "The dates", body = DateReply)))]
-pub(super) async fn get_date(State(shared): SharedState) -> Json<DateReply> {
-    Json(describe_date(&shared, shared.read_clock()))
+#[utoipa::path(get, path = "/v1/date", params(ReadParameters), responses(
+    (status = 200, description = "The dates", body = DateReply),
+))]
+pub(super) async fn get_date(State(shared): SharedState, reading: ReadSnapshot) -> Json<DateReply> {
+    Json(describe_date(&shared, reading, shared.read_clock()))
 }
 
 /// State today's date at this depot
@@ -35,9 +38,9 @@ pub(super) async fn state_date(
     }
     let DateStatement { date, time } = body.parse_fields()?;
     let (time_of_day_ms, clock) = (time.as_deref().map(parse_time_of_day_ms).transpose()?, shared.read_clock());
-    let ledger = shared.view.borrow().ledger.clone();
-    shared.replica.lock().calendar.state_date(&ledger, date, time_of_day_ms, clock)?;
-    Ok(Json(describe_date(&shared, clock)))
+    let view = shared.view.borrow().clone();
+    shared.replica.lock().calendar.state_date(&view.ledger, date, time_of_day_ms, clock)?;
+    Ok(Json(describe_date(&shared, Readable::default().mark_shared_state(&shared, &view), clock)))
 }
 
 fn parse_time_of_day_ms(text: &str) -> Result<u64, Problem> {
@@ -46,12 +49,14 @@ fn parse_time_of_day_ms(text: &str) -> Result<u64, Problem> {
     Ok(u64::from(time.num_seconds_from_midnight()) * 1000)
 }
 
-fn describe_date(shared: &Shared, clock: HostClock) -> DateReply {
-    let (ledger, replica) = (shared.view.borrow().ledger.clone(), shared.replica.lock());
+fn describe_date(shared: &Shared, reading: ReadSnapshot, clock: HostClock) -> DateReply {
+    let (ReadSnapshot { ledger, stale_reason, .. }, replica) = (reading, shared.replica.lock());
     let (status, (depot_date, source)) =
         (ledger.get_date_status(), replica.calendar.get_own_date(&ledger, clock).unzip());
     DateReply {
         height: ledger.height(),
+        stale: stale_reason.is_some(),
+        stale_reason,
         date: ledger.date(),
         utc_offset: ledger.catalog().utc_offset,
         is_confirmed: status.is_confirmed,

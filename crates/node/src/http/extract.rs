@@ -14,7 +14,7 @@ use super::problem::Problem;
 use crate::shared::Shared;
 
 /// The largest request body, except for a series. The largest entry is under 1 KiB of JSON.
-const MAX_BODY_BYTES: usize = 16 * 1024;
+pub(super) const MAX_BODY_BYTES: usize = 16 * 1024;
 
 pub(super) type SharedState = axum::extract::State<std::sync::Arc<Shared>>;
 

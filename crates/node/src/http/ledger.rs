@@ -176,10 +176,7 @@ pub(super) fn find_item(reading: &ReadSnapshot, item: &str) -> Result<ItemIndex,
 #[utoipa::path(get, path = "/v1/catalog", params(ReadParameters), responses(
     (status = 200, description = "The catalog", body = AtHeight<Catalog>),
 ))]
-pub(super) async fn get_catalog(State(shared): SharedState, readable: Readable) -> ReadReply<Catalog> {
-    let view = shared.view.borrow().clone();
-    // A node that is cut off still queues entries, for which its clients need the catalog.
-    let reading = readable.read_shared_state(&shared, &view).unwrap_or_else(|_| ReadSnapshot::from(&view));
+pub(super) async fn get_catalog(reading: ReadSnapshot) -> ReadReply<Catalog> {
     reading.create_reply(reading.ledger.catalog().clone())
 }
 

@@ -19,6 +19,7 @@ mod overview;
 mod predictions;
 mod problem;
 mod proposals;
+mod read_rules;
 mod reading;
 mod reply_budget;
 mod row_stream;
@@ -102,6 +103,7 @@ fn create_router(shared: Arc<Shared>) -> Router {
         .routes(routes!(node::get_session))
         .routes(routes!(tokens::list_tokens, tokens::add_token))
         .routes(routes!(tokens::revoke_token))
+        .route_layer(middleware::from_fn_with_state(Arc::clone(&shared), read_rules::apply_read_rule))
         .route_layer(middleware::map_request_with_state(Arc::clone(&shared), node::record_device_time))
         .route_layer(middleware::from_fn_with_state(authenticator, auth::authenticate_request))
         .routes(routes!(node::get_metrics))

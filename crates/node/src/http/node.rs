@@ -6,14 +6,14 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
-use slotledger_http_api::{NodeStatus, Role, Session, Survey};
+use slotledger_http_api::{AtHeight, NodeStatus, Role, Session, Survey};
 use slotledger_survey::analyze_links;
 use tokio_util::io::ReaderStream;
 
 use super::auth::Principal;
-use super::extract::{QueryParameters, SharedState};
+use super::extract::SharedState;
 use super::problem::{HEIGHT_HEADER, Problem};
-use super::reading::ReadParameters;
+use super::reading::{ReadParameters, ReadReply, ReadSnapshot, Readable};
 use crate::status::collect_status;
 
 const CLIENT_TIME_HEADER: &str = "slotledger-client-time";
@@ -43,27 +43,24 @@ pub(super) async fn record_device_time(
     params(("min_height" = Option<u64>, Query, description = "The node waits up to 2 s for this height, then answers with `stale` set")),
     responses((status = 200, description = "The status", body = NodeStatus)),
 )]
-pub(super) async fn get_status(
-    State(shared): SharedState,
-    QueryParameters(parameters): QueryParameters<ReadParameters>,
-) -> impl IntoResponse {
-    parameters.wait_for_height(&shared).await;
-    let status = collect_status(&shared, parameters.min_height);
+pub(super) async fn get_status(State(shared): SharedState, readable: Readable) -> impl IntoResponse {
+    let status = collect_status(&shared, readable.min_height);
     ([(HEIGHT_HEADER, status.height)], Json(status))
 }
 
 /// Get the measured radio links, the depots that they do not serve, and those that should coordinate
-#[utoipa::path(get, path = "/v1/survey", responses((status = 200, description = "The survey", body = Survey)))]
-pub(super) async fn get_survey(State(shared): SharedState) -> Json<Survey> {
-    let ledger = shared.view.borrow().ledger.clone();
-    Json(analyze_links(&ledger, shared.config.index, &shared.driver.list_link_measurements()))
+#[utoipa::path(get, path = "/v1/survey", params(ReadParameters), responses(
+    (status = 200, description = "The survey", body = AtHeight<Survey>),
+))]
+pub(super) async fn get_survey(State(shared): SharedState, reading: ReadSnapshot) -> ReadReply<Survey> {
+    reading.create_reply(analyze_links(&reading.ledger, shared.config.index, &shared.driver.list_link_measurements()))
 }
 
 /// Get the holder of the request's token
 #[utoipa::path(get, path = "/v1/session", responses((status = 200, description = "The principal", body = Session)))]
 pub(super) async fn get_session(
     State(shared): SharedState,
-    Extension(Principal { name, role }): Extension<Principal>,
+    Extension(Principal { name, role, .. }): Extension<Principal>,
 ) -> Json<Session> {
     let depot = shared.config.index;
     Json(Session { name, role, depot, depot_name: shared.view.borrow().ledger.catalog().get_depot_name(depot) })

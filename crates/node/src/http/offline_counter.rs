@@ -3,17 +3,23 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use slotledger_http_api::{OfflineCounter, OfflineCounterUpdate, Role};
+use slotledger_http_api::{AtHeight, OfflineCounter, OfflineCounterUpdate, Role};
 
 use super::auth::Principal;
 use super::extract::{JsonObject, SharedState};
 use super::problem::Problem;
+use super::reading::{ReadParameters, ReadReply, ReadSnapshot};
 use crate::status::describe_offline_counter;
 
 /// Get the state of the offline counter
-#[utoipa::path(get, path = "/v1/offline-counter", responses((status = 200, description = "The state", body = OfflineCounter)))]
-pub(super) async fn get_offline_counter(State(shared): SharedState) -> Json<OfflineCounter> {
-    Json(describe_offline_counter(&shared))
+#[utoipa::path(get, path = "/v1/offline-counter", params(ReadParameters), responses(
+    (status = 200, description = "The state", body = AtHeight<OfflineCounter>),
+))]
+pub(super) async fn get_offline_counter(
+    State(shared): SharedState,
+    reading: ReadSnapshot,
+) -> ReadReply<OfflineCounter> {
+    reading.create_reply(describe_offline_counter(&shared))
 }
 
 /// Open or close the offline counter, or state that every device has resent

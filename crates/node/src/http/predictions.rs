@@ -22,7 +22,7 @@ use utoipa::ToSchema;
 use super::admission::{convert_error, parse_draft};
 use super::auth::Principal;
 use super::entry_reply::describe_movements;
-use super::extract::{JsonObject, SharedState, read_body};
+use super::extract::{JsonObject, MAX_BODY_BYTES, SharedState, read_body};
 use super::problem::{Problem, QueryError, query_snapshot};
 use super::reading::{ReadParameters, ReadReply, Readable};
 use super::row_stream::stream_rows;
@@ -31,6 +31,8 @@ use crate::storage::Reader;
 
 /// The time after which the prediction of a series lets other requests run.
 const SERIES_STEP_DURATION: Duration = Duration::from_millis(5);
+/// The longest wait for the earlier series. It exceeds the time that their clients have for a body.
+const SERIES_QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -87,10 +89,15 @@ pub(super) async fn predict_series(
     readable: Readable,
     body: Body,
 ) -> Result<Response, Problem> {
-    let permit = (Arc::clone(&shared.series_permit).try_acquire_owned())
+    let permit = (tokio::time::timeout(SERIES_QUEUE_TIMEOUT, Arc::clone(&shared.series_permit).acquire_owned()).await)
         .map_err(|_| Problem::unavailable("the node predicts one series at a time"))?;
     let entries = parse_series(&read_body(body, MAX_SERIES_BYTES).await?)?;
     for (index, entry) in entries.iter().enumerate() {
+        // A parsed value can take a hundred times the bytes of its text.
+        if entry.get().len() > MAX_BODY_BYTES {
+            let detail = format!("entries[{index}] exceeds {MAX_BODY_BYTES} bytes");
+            return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail));
+        }
         let result = JsonObject::from_slice(entry.get().as_bytes()).and_then(|it| parse_draft(&shared, it, &principal));
         result.map_err(|problem| Problem::unprocessable(format!("entries[{index}]: {}", problem.document.detail)))?;
     }

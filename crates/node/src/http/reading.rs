@@ -1,4 +1,4 @@
-//! The rules of every read: no answer that may be far behind unless it is marked stale, and none below `min_height`.
+//! The state that a read answers from, with the reason for which it may be far behind.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,6 @@ use slotledger_ledger::{Date, Ledger};
 use slotledger_replica::{Gap, StaleReason, View};
 use utoipa::IntoParams;
 
-use super::extract::QueryParameters;
 use super::problem::{HEIGHT_HEADER, Problem};
 use crate::shared::Shared;
 use crate::status::check_min_height;
@@ -28,7 +27,7 @@ pub(super) struct ReadParameters {
     /// The lowest acceptable height. The node waits up to 2 s for it, then answers 503.
     pub min_height: u64,
     /// Whether a node that may be far behind answers from its disk, with `stale` set, instead of 503.
-    allow_stale: bool,
+    pub allow_stale: bool,
 }
 
 impl ReadParameters {
@@ -66,52 +65,54 @@ impl From<&View> for ReadSnapshot {
     }
 }
 
-/// Proves that the node's present state, and so any later one, satisfies the request's [`ReadParameters`].
+/// The request's [`ReadParameters`], after [`apply_read_rule`](super::read_rules::apply_read_rule) has checked them.
 ///
 /// That suffices for the depot's own submissions and for blocks, which a lag does not outdate.
+#[derive(Clone, Copy, Default)]
 pub(super) struct Readable {
-    allow_stale: bool,
+    pub min_height: u64,
+    pub allow_stale: bool,
 }
 
 impl Readable {
     /// Returns the reading of state that other depots change. While the node lags, it is marked stale or refused.
     pub fn read_shared_state(&self, shared: &Shared, view: &View) -> Result<ReadSnapshot, Problem> {
-        match shared.driver.get_status().and_then(|(status, _)| shared.find_lag_reason(view, &status)) {
-            None => Ok(view.into()),
-            Some(reason) if self.allow_stale => {
-                Ok(ReadSnapshot { stale_reason: Some(reason.to_string()), ..view.into() })
+        match shared.read_lag_reason(view) {
+            Some(reason) if !self.allow_stale => {
+                Err(Problem::unavailable(format!("{reason}; allow_stale=true returns its stored data")))
             }
-            Some(reason) => Err(Problem::unavailable(format!("{reason}; allow_stale=true returns its stored data"))),
+            lag_reason => Ok(self.create_snapshot(view, lag_reason)),
         }
     }
-}
 
-impl FromRequestParts<Arc<Shared>> for ReadSnapshot {
-    type Rejection = Problem;
+    /// Like [`Self::read_shared_state`], but never refuses.
+    pub fn mark_shared_state(&self, shared: &Shared, view: &View) -> ReadSnapshot {
+        self.create_snapshot(view, shared.read_lag_reason(view))
+    }
 
-    async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
-        let readable = Readable::from_request_parts(parts, shared).await?;
-        readable.read_shared_state(shared, &shared.view.borrow().clone())
+    fn create_snapshot(&self, view: &View, lag_reason: Option<StaleReason>) -> ReadSnapshot {
+        let stale_reason = view.get_stale_reason().or(lag_reason).map(|reason| reason.to_string());
+        let stale_reason = stale_reason.or_else(|| check_min_height(view.ledger.height(), self.min_height).err());
+        ReadSnapshot { stale_reason, ..view.into() }
     }
 }
 
 impl FromRequestParts<Arc<Shared>> for Readable {
     type Rejection = Problem;
 
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Shared>) -> Result<Self, Problem> {
+        Ok(*parts.extensions.get().expect("apply_read_rule precedes the handler of each read"))
+    }
+}
+
+/// It is only marked, since the route's [`ReadRule`](super::read_rules::ReadRule) has decided about a refusal.
+impl FromRequestParts<Arc<Shared>> for ReadSnapshot {
+    type Rejection = Problem;
+
     async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
-        let QueryParameters(parameters @ ReadParameters { min_height, allow_stale }) =
-            QueryParameters::from_request_parts(parts, shared).await?;
-        let views = &shared.view;
-        if !allow_stale && !views.borrow().is_recovered {
-            return Err(Problem::not_recovered(shared));
-        }
-        let stale_reason = views.borrow().get_stale_reason().filter(|_| !allow_stale);
-        if let Some(reason @ (StaleReason::LinkKeyMissing | StaleReason::DiskBlocked)) = stale_reason {
-            return Err(Problem::unavailable(reason));
-        }
-        parameters.wait_for_height(shared).await;
-        check_min_height(views.borrow().ledger.height(), min_height).map_err(Problem::unavailable)?;
-        Ok(Self { allow_stale })
+        let readable = Readable::from_request_parts(parts, shared).await?;
+        let view = shared.view.borrow().clone();
+        Ok(readable.mark_shared_state(shared, &view))
     }
 }
 

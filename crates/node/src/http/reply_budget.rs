@@ -19,7 +19,7 @@ const UNCHARGED_BYTES: usize = 8 << 10;
 /// The buffers of a streamed reply.
 const STREAM_BYTES: usize = 128 << 10;
 
-/// Marks the reply to a submission, which an error must not replace: the client would take the entry for refused.
+/// Marks the reply to a write, which an error must not replace: the client would take the write for refused.
 #[derive(Clone)]
 pub(super) struct SubmissionReply;
 

@@ -1,30 +1,33 @@
 //! TLS for the HTTP API.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::server::TlsStream;
+use tokio_util::io::InspectReader;
 
 use crate::config::{ConfigError, TlsConfig, read_secret_file};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A client without a token can make each handshake buffer 64 KiB.
-const MAX_HANDSHAKE_COUNT: usize = 64;
+/// The bytes that an unfinished handshake may have received. A browser sends about 2 KiB, and rustls would buffer 64 KiB.
+const MAX_HANDSHAKE_BYTES: usize = 8 * 1024;
 /// The encrypted bytes that one connection may hold for a slow reader. The reply budget does not cover them.
 const SEND_BUFFER_BYTES: usize = 8 * 1024;
 
 /// The node's certificate and key.
 pub(crate) struct TlsServer {
     acceptor: TlsAcceptor,
-    handshake_permits: Semaphore,
 }
 
 impl TlsServer {
@@ -44,18 +47,25 @@ impl TlsServer {
         let config = config.map_err(|error| {
             ConfigError::invalid(key_file, format!("it does not fit {}: {error}", certificate_file.display()))
         })?;
-        Ok(Self { acceptor: Arc::new(config).into(), handshake_permits: Semaphore::new(MAX_HANDSHAKE_COUNT) })
+        Ok(Self { acceptor: Arc::new(config).into() })
     }
 
     /// Runs the server's side of the handshake on `stream`.
     pub async fn accept_stream<Stream: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: Stream,
-    ) -> io::Result<TlsStream<Stream>> {
-        let handshake = async {
-            let _permit = self.handshake_permits.acquire().await;
-            self.acceptor.accept_with(stream, |connection| connection.set_buffer_limit(Some(SEND_BUFFER_BYTES))).await
-        };
+    ) -> io::Result<impl AsyncRead + AsyncWrite + Unpin + use<Stream>> {
+        let byte_count = Arc::new(AtomicUsize::new(0));
+        let counter = Arc::clone(&byte_count);
+        let stream = InspectReader::new(stream, move |bytes: &[u8]| _ = counter.fetch_add(bytes.len(), Relaxed));
+        let mut accept =
+            self.acceptor.accept_with(stream, |connection| connection.set_buffer_limit(Some(SEND_BUFFER_BYTES)));
+        let handshake = poll_fn(|context| match Pin::new(&mut accept).poll(context) {
+            Poll::Pending if byte_count.load(Relaxed) > MAX_HANDSHAKE_BYTES => {
+                Poll::Ready(Err(io::Error::other(format!("the handshake exceeds {MAX_HANDSHAKE_BYTES} bytes"))))
+            }
+            poll => poll,
+        });
         tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use slotledger_core_api::{CertifiedState, Checkpoint, RETAINED_CHECKPOINT_COUNT};
-use slotledger_ledger::{Ledger, StateDownload, upgrade_state_stream};
+use slotledger_ledger::{CommitProof, Ledger, StateDownload, upgrade_state_stream};
 use slotledger_replica::Store;
 
 use super::error::{StorageError, StorageFault, run_in_directory};
@@ -145,25 +145,37 @@ impl Checkpoints {
 
     /// Decodes the state at `height`, the end of the last gap. `genesis_ledger` identifies the chain.
     pub(super) fn load_base(&self, height: u64, genesis_ledger: &Ledger) -> Result<Ledger, StorageError> {
-        let decode_state = |bytes: Vec<u8>| {
-            let (checkpoint, stream) = parse_file(height, &bytes, FORMAT_VERSION)?;
-            let mut download = StateDownload::with_base(checkpoint.proof.header, genesis_ledger);
-            download.append_bytes(stream, &mut Vec::new()).ok()?;
-            download.build_ledger(genesis_ledger)
-        };
-        run_in_directory(&self.directory, || {
-            let bytes =
-                fs::read(self.get_path(height)).or_else(|error| ignore_not_found(Err(error)).map(|()| Vec::new()))?;
-            decode_state(bytes).ok_or_else(|| {
-                let name = get_file_name(height);
-                StorageFault::Corrupt(format!("{name} is missing or damaged, and block {height} is in a history gap"))
-            })
-        })
+        Ok(read_base_state(&self.directory, height, genesis_ledger)?.0)
     }
 
     fn get_path(&self, height: u64) -> PathBuf {
         self.directory.join(get_file_name(height))
     }
+}
+
+/// Returns the state at `height`, the end of the last gap, with its unverified proof. It changes no file.
+pub(super) fn read_base_state(
+    directory: &Path,
+    height: u64,
+    genesis_ledger: &Ledger,
+) -> Result<(Ledger, CommitProof), StorageError> {
+    let decode_stream = |Checkpoint { proof, .. }, stream: &[u8]| {
+        let mut download = StateDownload::with_base(proof.header, genesis_ledger);
+        download.append_bytes(stream, &mut Vec::new()).ok()?;
+        Some((download.build_ledger(genesis_ledger)?, proof))
+    };
+    let name = get_file_name(height);
+    run_in_directory(directory, || {
+        let path = directory.join(if directory.join(&name).exists() { name.as_str() } else { BASE_FILE });
+        let bytes = fs::read(path).or_else(|error| ignore_not_found(Err(error)).map(|()| Vec::new()))?;
+        let state = match parse_file(height, &bytes, FORMAT_VERSION) {
+            Some((checkpoint, stream)) => decode_stream(checkpoint, stream),
+            None => upgrade_file(height, &bytes).and_then(|(checkpoint, stream)| decode_stream(checkpoint, &stream)),
+        };
+        state.ok_or_else(|| {
+            StorageFault::Corrupt(format!("{name} is missing or damaged, and block {height} is in a history gap"))
+        })
+    })
 }
 
 /// Makes [`BASE_FILE`] a link to the checkpoint at `height`. After a failure, the next start tries again.

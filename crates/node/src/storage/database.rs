@@ -121,6 +121,13 @@ pub(super) fn read_version(connection: &Connection, genesis: &Genesis, depot: No
     Ok(version)
 }
 
+/// Returns whether `directory` has a database that an earlier release wrote last. It changes no file.
+pub(crate) fn has_earlier_format(directory: &Path) -> bool {
+    let connection = open_read_only(directory, true).ok();
+    let version = connection.and_then(|it| it.pragma_query_value(None, "user_version", |row| row.get(0)).ok());
+    version.is_some_and(|version: u32| version < FORMAT_VERSION)
+}
+
 /// Returns a pending submission whose entry a stored block has, and which the node would thus send again. Release 0.2.0
 /// could leave such a database after a failed sync.
 pub(super) fn find_committed_pending_ticket(connection: &Connection) -> Result<Option<SubmissionNumber>, StorageFault> {

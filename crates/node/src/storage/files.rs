@@ -56,6 +56,8 @@ pub(super) fn lock_directory(directory: &Path) -> Result<File, StorageFault> {
         TryLockError::WouldBlock => StorageFault::InUse,
         TryLockError::Error(error) => error.into(),
     })?;
+    // The operator may have created the directory, and its files have cards.
+    slotledger_files::restrict_to_owner(directory)?;
     // An interrupted start may have created any ancestor on this file system, which a power cut would then drop.
     let device = lock.metadata()?.dev();
     for ancestor in fs::canonicalize(directory)?.ancestors() {

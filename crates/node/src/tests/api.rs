@@ -233,6 +233,23 @@ fn stalled_readers_use_up_only_their_own_token_s_reply_budget() {
 }
 
 #[test]
+fn stored_note_is_not_refused_for_a_used_up_reply_budget() {
+    let mut depot = Depot::new();
+    depot.append_block(vec![(2, vec![depot.encode_entry(create_issue(1)); 10_000])]);
+    depot.restore_blocks().unwrap();
+    depot.config.limits.write_timeout_s = 600.try_into().unwrap();
+    let node = RunningNode::start(&depot.config);
+    let body = json!({"text": "x".repeat(16_000)}).to_string();
+    assert_eq!(node.send_request("POST", "/v1/notes", CLERK, &body).status, 200);
+    // One unread reply takes the token's whole budget.
+    let request = format!("GET {LARGE_REPLY_PATH} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {CLERK}\r\n\r\n");
+    let mut connection = TcpStream::connect(node.address).unwrap();
+    connection.write_all(request.repeat(10).as_bytes()).unwrap();
+    wait_until(|| node.send_request("GET", "/v1/notes", CLERK, "").status == 503);
+    assert_eq!(node.send_request("POST", "/v1/notes", CLERK, &body).status, 200);
+}
+
+#[test]
 fn stalled_reader_loses_its_connection_after_the_write_timeout() {
     let mut depot = create_depot_with_large_block();
     depot.config.limits.write_timeout_s = 1.try_into().unwrap();

@@ -152,9 +152,9 @@ fn node_that_is_cut_off_refuses_or_marks_reads_of_the_state_and_still_queues_ent
         assert!(reply["stale"] == true && reply["stale_reason"].as_str().unwrap().contains("cut off"), "{reply}");
     }
     node.send_request("POST", "/v1/predictions", CLERK, &create_issue(1).to_string()).assert_problem(503, "cut off");
-    assert_eq!(node.send_get("/v1/catalog?allow_stale=true").json["stale"], true);
+    assert_eq!(node.send_get("/v1/catalog").json["stale"], true);
     assert_eq!(cluster.submit_issue("during", 2, 0, None).status, 202);
-    for path in ["/v1/catalog", "/v1/entries", "/v1/entries/during", &format!("/v1/blocks/{height}")] {
+    for path in ["/v1/entries", "/v1/entries/during", &format!("/v1/blocks/{height}")] {
         assert_eq!(node.send_get(path).json["stale"], false, "{path}");
     }
     cluster.medium.set_partitions(&[]);

@@ -61,6 +61,7 @@ pub fn create_config(directory: &Path, genesis: &Genesis, index: NodeIndex, medi
         link_key_file: "link.key".into(),
         data_dir: "data".into(),
         listen_address: ([127, 0, 0, 1], 0).into(),
+        allow_clear_text: false,
         medium_address: Some(medium_address.to_string()),
         sx1262: None,
         radio: Default::default(),

@@ -1,6 +1,7 @@
 mod activity;
 mod answers;
 mod api;
+mod certified_state;
 mod checkpoints;
 mod cluster;
 mod concurrency;
@@ -20,6 +21,7 @@ mod notes;
 mod persister;
 mod predictions;
 mod random_retries;
+mod read_rules;
 mod reads;
 mod release;
 mod repetitions;

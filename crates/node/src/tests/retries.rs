@@ -139,7 +139,8 @@ fn retry_after_a_lost_disk_is_unknown_if_a_pack_took_or_left_the_name_of_its_met
         };
         set_pack(&cluster, pack_sizes[0]);
         let retry = create_retry(create_receipt("rice", "2 t"), 0);
-        assert_eq!(post_entry(&cluster.nodes[0], "a", retry.clone(), 180).json["outcome"], "applied");
+        let reply = post_entry(&cluster.nodes[0], "a", retry.clone(), 180).json;
+        assert_eq!(reply["outcome"], "applied", "{reply}");
         set_pack(&cluster, pack_sizes[1]);
         cluster.replace_first_disk();
         let reply = post_entry(&cluster.nodes[0], "a", retry, 180).json;

@@ -70,22 +70,12 @@ impl Node {
                 (_, Profile { is_disk_lost: true, .. }) => Some(PeerProblem::DiskLost),
                 _ => is_behind.then_some(PeerProblem::Lagging),
             };
-            let height = match peer.progress.position() {
-                // A node that follows the plans has their height, which its last heartbeat may predate.
-                _ if peer.progress.report_time().slot() > peer.progress.heartbeat_slot()
-                    && !peer.progress.is_lagging() =>
-                {
-                    Some(peer.progress.report_height())
-                }
-                Some(Position::Chain(height)) => Some(height),
-                _ => None,
-            };
             PeerStatus {
                 depot,
                 heard_age_us: time
                     .zip(peer.link.heard_slot())
                     .map(|(time, slot)| (time - GridTime::of_slot(slot)).max(0)),
-                height,
+                height: peer.progress.estimate_height(),
                 software_version: peer.progress.profile().map(|profile| profile.software_version),
                 problem,
             }

@@ -168,6 +168,10 @@ impl Node {
             local_fault: self.find_local_fault(now),
             is_recovered: self.mempool.is_recovered(),
             is_resuming: self.health.is_resuming() || self.has_paused(now),
+            verified_height: self
+                .network_height
+                .get_verified_height(now)
+                .max(self.proof_receiver.get_committed_height()),
             is_clock_synchronized: self.link.is_synchronized(),
             slot: time.map(|time| (time.slot(), self.link.get_owner(time.slot()))),
             leader: time
