@@ -68,7 +68,7 @@ fn issue_whose_lot_has_expired_since_is_not_confirmed_for_the_handover() {
     expect_success(submit_issue());
     let correction = json!({"kind": "correct_expiry", "item": "amoxicillin", "lot": "A", "expires_on": "2025-01-01"});
     cluster.commit_entry(0, "correction", &correction);
-    expect_failure(submit_issue(), "lot A has expired since");
+    expect_failure(submit_issue(), "lot A is now expired");
 }
 
 #[test]

@@ -19,7 +19,6 @@ from .workload import EXPIRED_DATE, LOT_GOODS, REGISTERED_CARDS, is_reversal_cou
 Key = TypeVar("Key")
 
 MAX_CARD_REPLACEMENTS = 5
-GENERATED_KINDS = ("boot", "calendar", "acknowledgement")
 
 
 @dataclass
@@ -70,7 +69,6 @@ class ModelLedger:
         self.holds: dict[int, tuple[int, int]] = {}
         self.booked_tags: set[tuple[int, str]] = set()
         # By depot, the sequence numbers of the entries that clients have submitted.
-        self.client_sequences: dict[int, list[int]] = defaultdict(list)
         self.proposals = PendingProposals()
 
     def get_household(self, card: int) -> int:
@@ -84,8 +82,6 @@ class ModelLedger:
         depot = entry["depot"]
         position = (depot, self.next_sequences[depot])
         self.next_sequences[depot] += 1
-        if entry["kind"] not in GENERATED_KINDS:
-            self.client_sequences[depot].append(position[1])
         execute = self.execute_offline_entry if "offline_tag" in entry else self.execute_entry
         if (effect := execute(entry, position)) is None:
             return "rejected"
@@ -148,7 +144,7 @@ class ModelLedger:
         if (key := (depot, f"{height}-{number}")) in self.booked_tags:
             return None
         if withdrawal:
-            effect = self.execute_scan_withdrawal(entry, *map(int, withdrawal))
+            effect = self.execute_scan_withdrawal(entry, int(withdrawal[1]))
         elif "household" in entry:
             effect = Effect(negate_counts(get_goods(entry)), entry["household"])
             self.register.defer_excess(entry["household"], get_goods(entry))
@@ -160,13 +156,10 @@ class ModelLedger:
             self.booked_tags.add(key)
         return effect
 
-    def execute_scan_withdrawal(self, entry: Json, queue_index: int, card: int) -> Effect | None:
-        """Reverse the entry that had `queue_index` others before it in the queue, if it has issued to `card`."""
-        depot, first_sequence = entry["depot"], entry["target_sequence"] - queue_index
-        for sequence in [each for each in self.client_sequences[depot] if each >= first_sequence][queue_index:][:1]:
-            if self.reversible_effects.get((depot, sequence), Effect()).household == self.get_household(card):
-                return self.execute_reverse(entry | {"target_sequence": sequence})
-        return None
+    def execute_scan_withdrawal(self, entry: Json, card: int) -> Effect | None:
+        """Reverse the target, if it has issued to `card`. A block names no target for a withdrawal that found none."""
+        effect = self.reversible_effects.get((entry["depot"], entry.get("target_sequence", -1)), Effect())
+        return self.execute_reverse(entry) if effect.household == self.get_household(card) else None
 
     def has_stock_for(self, depot: int, effect: Effect) -> bool:
         return all(self.stock[depot, item] + change >= 0 for item, change in effect.stock.items())

@@ -11,7 +11,14 @@ from .workload import HOME_CARDS, list_home_cards
 def list_accepted_entries(history: History) -> dict[tuple[int, str], Json]:
     """Return by depot and id each entry that an offline counter has accepted, as its first reply had it."""
     exchanges = (each for each in history.get_successes(ENTRIES_PATH)[::-1] if each.client == OFFLINE_CLIENT)
-    return {(each.node, each.reply["id"]): each.reply["entry"] for each in exchanges}
+    return {
+        (each.node, each.reply["id"]): each.reply["entry"] for each in exchanges if "offline_tag" in each.reply["entry"]
+    }
+
+
+def get_tag_number(entry: Json) -> str | None:
+    """Return the part of an entry's offline tag that its node keeps when it gives a withdrawal its true target."""
+    return "-".join(entry["offline_tag"].split("-")[:2]) if "offline_tag" in entry else None
 
 
 def check_offline_bookings(history: History) -> Observations:
@@ -20,28 +27,35 @@ def check_offline_bookings(history: History) -> Observations:
     for block in history.blocks.values():
         for entry in block["entries"]:
             if "offline_tag" in entry and entry["outcome"] == "applied":
-                bookings[entry["depot"], entry["offline_tag"]].append(get_content(entry))
+                bookings[entry["depot"], get_tag_number(entry)].append(get_content(entry))
     for (depot, entry_id), entry in list_accepted_entries(history).items():
-        contents = bookings[depot, entry["offline_tag"]]
-        # A withdrawal is rejected if its scan was, or was lost with a disk.
-        is_booked = contents == [get_content(entry)] or (entry["kind"] == "reverse" and not contents)
+        contents = bookings[depot, get_tag_number(entry)]
+        # A withdrawal is rejected if its scan was, or was lost with a disk. `check_offline_withdrawals` checks its target.
+        is_booked = len(contents) <= 1 if entry["kind"] == "reverse" else contents == [get_content(entry)]
         is_home = "household" not in entry or entry["household"] in list_home_cards(depot, history.node_count)
         yield is_booked and is_home, f"offline entry {entry_id} at depot {depot} is {entry}, and booked as {contents}"
 
 
 def check_offline_withdrawals(history: History) -> Observations:
-    """A withdrawal reverses no other entry than the scan that the clerk has named, also if it is resent."""
+    """A withdrawal reverses the scan that the clerk has named and no other entry, also if it is resent."""
     posts = (each for each in history.get_successes(ENTRIES_PATH) if each.client == OFFLINE_CLIENT)
     target_ids = {
-        (each.node, each.reply["entry"]["offline_tag"]): each.body["target_id"]
+        (each.node, get_tag_number(each.reply["entry"])): each.body["target_id"]
         for each in posts
-        if each.body is not None and "target_id" in each.body
+        if each.body is not None and "target_id" in each.body and "offline_tag" in each.reply["entry"]
     }
     tags: dict[int, list[str | None]] = defaultdict(list)
+    reversed_positions = set()
     for entry in (entry for block in history.blocks.values() for entry in block["entries"]):
-        tags[entry["depot"]].append(entry.get("offline_tag"))
+        tags[entry["depot"]].append(get_tag_number(entry))
+        if entry["kind"] == "reverse" and entry["outcome"] == "applied":
+            reversed_positions.add((entry["depot"], entry["target_sequence"]))
+    withdrawn_ids = {(depot, target_id) for (depot, _), target_id in target_ids.items()}
     for submission in history.submissions.values():
         for exchange in submission.get_replies("committed")[-1:]:
+            if (submission.depot, submission.id) in withdrawn_ids and exchange.reply["outcome"] == "applied":
+                is_reversed = (submission.depot, exchange.reply["sequence"]) in reversed_positions
+                yield is_reversed, f"{submission} was withdrawn, and stands"
             if (reversal := exchange.reply.get("reversed_by")) and (
                 tag := tags[submission.depot][reversal["sequence"]]
             ):

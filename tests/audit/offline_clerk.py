@@ -49,8 +49,9 @@ class OfflineClerk(Client):
     async def submit_entry(self) -> None:
         generator, card = self.workload.generator, self.workload.choose_home_card(self.node.index, 0.9)
         fields: Json = {"kind": "basket", "household": card, "lines": self.workload.choose_lines(8)}
-        if self.last_scan_id is not None:
-            fields, self.last_scan_id = {"kind": "reverse", "target_id": self.last_scan_id}, None
+        scan_id, self.last_scan_id = self.last_scan_id, None
+        if scan_id is not None and await self.is_waiting(scan_id):
+            fields = {"kind": "reverse", "target_id": scan_id}
         elif generator.random() < 0.2:
             fields = {"kind": "receive"} | self.workload.choose_goods(200)
         elif generator.random() < 0.2:
@@ -59,6 +60,11 @@ class OfflineClerk(Client):
         exchange = await self.call_node(self.node, ENTRIES_PATH, {}, request)
         if exchange.is_success() and "offline_tag" in exchange.reply["entry"]:
             self.kept_entries[request["id"]] = exchange.reply["entry"]
+
+    async def is_waiting(self, scan_id: str) -> bool:
+        """Return whether nobody can have been told to hand over the goods of a scan."""
+        lookup = await self.call_node(self.node, "/v1/handovers", {"allow_stale": "true"}, {"ids": [scan_id]})
+        return lookup.is_success() and (lookup.reply["by_id"][0] or {}).get("code") == "waiting"
 
     async def resend_entries(self, awaits_resend: bool) -> bool:
         """Return whether the node has every kept entry. Unless it `awaits_resend`, stop at the first pending one."""

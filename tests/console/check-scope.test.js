@@ -197,7 +197,7 @@ describe("the check for an earlier entry", { concurrency: 4 }, () => {
     assert.equal(await node.getUsedQuantity(card, "rice"), 5);
   });
 
-  it("keeps a reversed issue after a step of the device's clock", async (test) => {
+  it("serves a card whose issue was reversed once, also after a step of the device's clock", async (test) => {
     const [page, card] = [await openCounter(test), createCard()];
     await scanCard(page, card);
     const verdict = await assertVerdict(page, `Card ${card}`, "Hand over");
@@ -206,8 +206,8 @@ describe("the check for an earlier entry", { concurrency: 4 }, () => {
     await waitForText(verdict, /do not hand over/i);
     await advanceDeviceClock(page, 9 * HOUR_MS);
     await scanCard(page, card);
-    await waitForText(verdict, /do not hand over.*Issue again/i);
-    assert.equal(await node.getUsedQuantity(card, "rice"), 0);
+    await waitForText(verdict, /^✓ hand over/i);
+    assert.equal(await node.getUsedQuantity(card, "rice"), 5);
   });
 
   it("does not issue the first of two uncleared baskets again after a step of the device's clock", async (test) => {

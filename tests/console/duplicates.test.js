@@ -173,15 +173,12 @@ describe("duplicates", { concurrency: 2 }, () => {
         const [page, card] = [await openCounter(test), createCard()];
         await scanCard(page, card);
         const verdict = await assertVerdict(page, `Card ${card}`, "Hand over");
-        const { sequence } = (await node.sendRequest(`entries?card=${card}`)).entries[0];
-        await node.commitEntry({ kind: "reverse", target_sequence: sequence });
-        await waitForText(verdict, /do not hand over/i);
         await patchReplies(page, "**/v1/status", () => ({ stale, date: "2020-01-01" }));
         for (let count = 0; count < 3; count++) await page.waitForResponse("**/v1/status");
         await scanCard(page, card);
 
-        await waitForText(verdict, /Issue again|^✓/);
-        assert.equal(await node.getUsedQuantity(card, "rice"), 0);
+        await waitForText(verdict, /Issue again|Scanned again/);
+        assert.equal((await node.sendRequest(`entries?card=${card}`)).entries.length, 1);
       });
     }
 

@@ -163,7 +163,7 @@ it("notices the reversal of an entry that the node lost with its disk, and issue
   const [{ sequence }] = (await node.sendRequest("entries?card=41")).entries;
   await node.kill();
   await rm(node.dataDirectory, { recursive: true });
-  await page.waitForEvent("requestfailed", (request) => request.url().includes("/v1/entries"));
+  await page.waitForEvent("requestfailed", (request) => request.url().includes("/v1/handovers"));
   node.start();
   await node.commitEntry({ kind: "reverse", target_sequence: sequence });
   await waitForText(verdict, /do not hand over.*reversed by entry/i);

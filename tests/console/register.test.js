@@ -155,7 +155,7 @@ describeOnDevices("register", 2, ({ depot, node, openAs }) => {
     for (const page of pages) await setBasket(page, { rice: "5" });
     await scanCard(gate, card);
     const verdict = await assertVerdict(gate, `Card ${card}`, "Hand over");
-    const release = await holdRequests(gate, "**/v1/households/*");
+    const release = await holdRequests(gate, "**/v1/handovers*");
     await node.commitEntry({ kind: "replace_card", household: card, new_card: `SV-${createCard()}-K` });
     await waitUntil(async () => assert.equal((await otherNode.sendRequest(`households/${card}`)).status, "replaced"));
     for (const page of pages) await scanCard(page, card);

@@ -8,9 +8,9 @@ import {
   blockRequests,
   clickButton,
   holdRequests,
+  locateCard,
   locateRow,
   openPage,
-  patchReplies,
   scanCard,
   setBasket,
   submitDialog,
@@ -79,23 +79,33 @@ describe("revalidation", { concurrency: true }, () => {
     // The requests' own timeouts would end a poll, which also draws the cards.
     await page.evaluate(() => (AbortSignal.timeout = () => new AbortController().signal));
     await holdRequests(page, "**/v1/**");
-    await page.waitForRequest(/status=pending/);
+    await page.waitForRequest(/handovers/);
     await page.clock.runFor(20_000);
     assert.equal(await verdict.getByRole("heading").textContent(), "Ask a supervisor");
   });
 
-  it("does not rely on a stale reply", async (test) => {
-    const [page, card, otherCard] = [await openCounter(test), createCard(), createCard()];
-    await patchReplies(page, /reversed_after/, () => ({ stale: true, entries: [] }));
-    await scanCard(page, card);
-    const verdict = await assertVerdict(page, `Card ${card}`, "Hand over");
-    const [{ sequence }] = (await node.sendRequest(`entries?card=${card}`)).entries;
-    await node.commitEntry({ kind: "reverse", target_sequence: sequence });
-    await waitForText(verdict, /do not hand over/i);
+  it("stays red when the rest of a lot on hold is written off", async (test) => {
+    const { page, lot, verdict } = await supplyNewLot(test, "10");
+    await node.commitEntry({ kind: "hold_lot", item: "amoxicillin", lot });
+    await waitForText(verdict, /do not hand over.*is now on hold/i);
+    await node.commitEntry({ kind: "write_off", item: "amoxicillin", lot, quantity: 20 });
+    await page.reload();
+    await assertVerdict(page, "clinic-1", "Do not hand over");
+  });
 
-    await patchReplies(page, /status=pending/, () => ({ stale: true }));
-    await scanCard(page, otherCard);
-    await assertVerdict(page, `Card ${otherCard}`, "Ask a supervisor");
+  it("does not turn green in a second tab that repeats a scan", async (test) => {
+    const [page, card] = [await openCounter(test), createCard()];
+    const otherTab = await page.context().newPage();
+    await otherTab.goto(page.url());
+    await otherTab.getByRole("heading", { name: "Queue" }).waitFor();
+    await Promise.all([page, otherTab].map((tab) => scanCard(tab, card)));
+    await waitUntil(async () => {
+      const headings = [page, otherTab].map((tab) =>
+        locateCard(tab, `Card ${card}`).getByRole("heading").textContent(),
+      );
+      assert.deepEqual((await Promise.all(headings)).sort(), ["Hand over", "Issued earlier"]);
+    });
+    assert.equal(await node.getUsedQuantity(card, "rice"), 5);
   });
 
   it("turns 150 cards green again on a slow network", async (test) => {

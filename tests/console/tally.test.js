@@ -157,19 +157,31 @@ it("asks again about a count that is made while a sheet is booked", async (test)
   assert.equal(await getStock("kerosene"), 992);
 });
 
-it("does not send a scan whose goods were given on paper, because a count may have followed them", async (test) => {
+it("books an unsent scan that was given on paper under its date, and asks about a count that followed", async (test) => {
   const [page, card, stock] = [await openAs(test, "supervisor", "Counter"), createCard(), await getStock("oil")];
-  await setBasket(page, { oil: "1" });
-  const unblock = await blockRequests(page, "**/v1/**");
+  const otherPage = await openAs(test, "clerk", "Counter");
+  for (const device of [page, otherPage]) await setBasket(device, { oil: "1" });
+  const [unblock, verdict] = [await blockRequests(page, "**/v1/**"), locateCard(page, `Card ${card}`)];
   await scanCard(page, card);
-  await clickButton(locateCard(page, `Card ${card}`), "Given on paper");
+  await clickButton(verdict, "Given on paper");
   await node.commitEntry({ kind: "count", item: "oil", quantity: stock - 1000, has_unbooked_documents: true });
   unblock();
-  await clickButton(await assertVerdict(page, `Card ${card}`, "Given, but not booked"), "Book it");
-  await clickButton(page.getByRole("dialog"), "Submit");
-  await answerQuestion(page, /already gone/, /^Yes/);
+  await waitForText(verdict, /already gone/);
+  await page.waitForTimeout(500);
+  await verdict.getByRole("button", { name: /^Yes/ }).click();
+  await waitForText(verdict, /already given/i);
+  await scanCard(otherPage, card);
+  await assertVerdict(otherPage, `Card ${card}`, "Issued earlier");
+  assert.deepEqual([await getStock("oil"), await node.getUsedQuantity(card, "oil")], [stock - 1000, 1000]);
+});
+
+it("replaces a scan by its row if their quantities differ", async (test) => {
+  const [page, card, stock] = [await openAs(test, "supervisor", "Tally"), createCard(), await getStock("rice")];
+  await node.commitEntry({ kind: "issue", item: "rice", quantity: 10, household: card });
+  await submitRow(page, card, { "Date on the sheet": today, rice: "20" });
+  await answerQuestion(page, /10 kg rice.*This row has card \d+, 20 kg rice/, /^Same handover/);
   await assertVerdict(page, `Late issue to card ${card}`, "Recorded");
-  assert.equal(await getStock("oil"), stock - 1000);
+  assert.deepEqual([await getStock("rice"), await node.getUsedQuantity(card, "rice")], [stock - 20, 20]);
 });
 
 it("books each handover of a stall once, whether its scan applies or is refused", async (test) => {

@@ -55,7 +55,7 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
     assert.deepEqual(headings.sort(), ["Do not hand over", "Hand over"]);
   });
 
-  it("turns red after a reversal on another device, and stays red after a reload and a rescan", async (test) => {
+  it("turns red after a reversal on another device, stays red after a reload, and serves the next scan", async (test) => {
     const { page, card, verdict } = await issueToNewCard(test);
     const supervisorPage = await openAs(test, "supervisor", "Entries");
     const row = locateRow(supervisorPage, "Entries", `Card ${card}`);
@@ -66,16 +66,15 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
 
     await page.reload();
     await assertVerdict(page, `Card ${card}`, "Do not hand over");
-    await scanCard(page, card);
-    await waitForText(verdict, /do not hand over.*Issue again/i);
     assert.equal(await node.getUsedQuantity(card, "rice"), 0);
-    await clickButton(verdict, "Issue again");
-    await waitForUsedRice(card, 5);
+    await scanCard(page, card);
+    await waitForText(verdict, /^✓ hand over/i);
+    assert.equal(await node.getUsedQuantity(card, "rice"), 5);
   });
 
   it("displays no stored green card that it cannot check", async (test) => {
     const { page, card, verdict, sequence } = await issueToNewCard(test);
-    const unblock = await blockRequests(page, /\/v1\/entries/);
+    const unblock = await blockRequests(page, /\/v1\/(entries|handovers)/);
     await advanceDeviceClock(page, 60_000);
     await waitForText(verdict, /ask a supervisor/i);
     await node.commitEntry({ kind: "reverse", target_sequence: sequence });
@@ -158,24 +157,22 @@ describeOnDevices("verdicts", 3, ({ node, decimalMark, openAs, openCounter }) =>
 
   it("follows the node's verdict on a lot's expiry while the height stands still", async (test) => {
     const [page, card] = [await openCounter(test), createCard()];
-    /** @type {string | undefined} */
-    let expiredLot;
-    await patchReplies(page, /\/v1\/entries(\/|$)/, ({ movements }) => ({
-      movements: movements && [{ ...movements[0], lot: "AX-7" }],
-      expired_lot: expiredLot,
-    }));
+    let isExpired = false;
+    const handover = { is_allowed: false, code: "lot_blocked", reason: "lot AX-7 is now expired" };
+    await patchReplies(page, "**/v1/handovers*", () => (isExpired ? { by_sequence: [handover] } : {}));
     await scanCard(page, card);
     const verdict = await assertVerdict(page, `Card ${card}`, "Hand over");
-    expiredLot = "AX-7";
+    isExpired = true;
     await waitForText(verdict, /do not hand over.*Lot AX-7 is now expired/i);
-    expiredLot = undefined;
+    isExpired = false;
     await waitForText(verdict, /^✓ hand over/i);
   });
 
   it("withdraws a green card while its node reports that it lags", async (test) => {
     const { page, verdict } = await issueToNewCard(test);
     let isStale = true;
-    await patchReplies(page, "**/v1/status", () => ({ stale: isStale }));
+    const handover = { is_allowed: false, code: "unchecked", reason: "the node lacks later blocks" };
+    await patchReplies(page, "**/v1/handovers*", () => (isStale ? { by_sequence: [handover] } : {}));
     await waitForText(verdict, /ask a supervisor/i);
     isStale = false;
     await waitForText(verdict, /^✓ hand over/i);

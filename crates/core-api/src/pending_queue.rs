@@ -23,15 +23,26 @@ pub struct PendingEntry {
     pub accepted_us: Option<i64>,
     /// The write that must be synced before the entry goes on air.
     write_id: WriteId,
+    /// Whether it is a withdrawal for which no [`Hold`] has had the final entry. All later entries wait behind it.
+    awaits_target: bool,
 }
 
-/// Keeps pending entries off the air while they could execute under an earlier date than the depot's own (rule R4).
-#[derive(Clone, Debug, PartialEq, Eq)]
+impl PendingEntry {
+    fn new(ticket: SubmissionNumber, entry: EncodedEntry, accepted_us: Option<i64>, write_id: WriteId) -> Self {
+        Self { ticket, awaits_target: entry.is_withdrawal(), entry, accepted_us, write_id }
+    }
+}
+
+/// Keeps pending entries off the air while they could execute under an earlier date than the depot's own (rule R4), and
+/// releases the withdrawals whose targets are known.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Hold {
     /// The first entry that must wait. All later ones wait behind it.
-    pub first_ticket: SubmissionNumber,
+    pub first_ticket: Option<SubmissionNumber>,
     /// The depot's due date report, which overtakes the queue.
     pub date_report: Option<EncodedEntry>,
+    /// The final entry of each such withdrawal.
+    pub withdrawals: Vec<(SubmissionNumber, EncodedEntry)>,
 }
 
 /// One of this depot's entries in a committed block.
@@ -93,7 +104,7 @@ impl PendingQueue {
             date_report: None,
         };
         for (ticket, entry) in stored_entries {
-            queue.push_pending(PendingEntry { ticket, entry, accepted_us: None, write_id: WriteId::MAX });
+            queue.push_pending(PendingEntry::new(ticket, entry, None, WriteId::MAX));
         }
         queue
     }
@@ -120,7 +131,7 @@ impl PendingQueue {
 
     /// Appends `entry`, which the write `write_id` puts on disk.
     pub fn push(&mut self, ticket: SubmissionNumber, entry: EncodedEntry, write_id: WriteId, now_us: i64) {
-        self.push_pending(PendingEntry { ticket, entry, accepted_us: Some(now_us), write_id });
+        self.push_pending(PendingEntry::new(ticket, entry, Some(now_us), write_id));
     }
 
     /// Records that the write `id` and all earlier ones are on disk.
@@ -135,17 +146,18 @@ impl PendingQueue {
 
     /// Replaces the hold. Returns whether that changes which entries may go on air.
     pub fn set_hold(&mut self, hold: Option<Hold>, now_us: i64) -> bool {
-        let (first_ticket, date_report) = hold.map_or((None, None), |hold| (Some(hold.first_ticket), hold.date_report));
+        let Hold { first_ticket, date_report, withdrawals } = hold.unwrap_or_default();
         let previous_ticket = std::mem::replace(&mut self.first_held_ticket, first_ticket);
+        let released_ticket =
+            withdrawals.into_iter().filter_map(|(ticket, entry)| self.set_target(ticket, entry)).min();
+        let waited_ticket = previous_ticket.into_iter().chain(released_ticket).min();
         // The time of a hold is no neglect by the leader.
-        for pending in self.entries.iter_mut().filter(|it| previous_ticket.is_some_and(|ticket| it.ticket >= ticket)) {
+        for pending in self.entries.iter_mut().filter(|it| waited_ticket.is_some_and(|ticket| it.ticket >= ticket)) {
             pending.accepted_us = Some(now_us);
         }
         match date_report.filter(|entry| self.date_report.as_ref().is_none_or(|report| report.entry != *entry)) {
-            Some(entry) => {
-                self.date_report = Some(PendingEntry { ticket: 0, entry, accepted_us: Some(now_us), write_id: 0 })
-            }
-            None => return previous_ticket != first_ticket,
+            Some(entry) => self.date_report = Some(PendingEntry::new(0, entry, Some(now_us), 0)),
+            None => return previous_ticket != first_ticket || released_ticket.is_some(),
         }
         true
     }
@@ -153,7 +165,9 @@ impl PendingQueue {
     /// Iterates over the entries that wait only for the disk and the leader, from the one that would get `sequence`.
     pub fn iter_unheld(&self, sequence: u64) -> impl Iterator<Item = &PendingEntry> {
         let is_unheld = |pending: &&PendingEntry| {
-            self.date_report.is_none() && self.first_held_ticket.is_none_or(|ticket| pending.ticket < ticket)
+            self.date_report.is_none()
+                && !pending.awaits_target
+                && self.first_held_ticket.is_none_or(|ticket| pending.ticket < ticket)
         };
         let date_report = self.date_report.as_ref().filter(|_| sequence == self.first_sequence);
         date_report.into_iter().chain(self.iter_from(sequence).take_while(is_unheld))
@@ -235,6 +249,15 @@ impl PendingQueue {
             && self.entries.front().is_none_or(|head| head.entry != *entry)
     }
 
+    /// Replaces the withdrawal with `ticket` by `entry`, and returns that ticket, if it still awaits its target.
+    fn set_target(&mut self, ticket: SubmissionNumber, entry: EncodedEntry) -> Option<SubmissionNumber> {
+        let index = self.entries.binary_search_by_key(&ticket, |pending| pending.ticket).ok()?;
+        let pending = self.entries.get_mut(index).filter(|pending| pending.awaits_target)?;
+        self.total_bytes = self.total_bytes + entry.as_bytes().len() - pending.entry.as_bytes().len();
+        (pending.entry, pending.awaits_target) = (entry, false);
+        Some(ticket)
+    }
+
     fn push_pending(&mut self, pending: PendingEntry) {
         self.total_bytes += pending.entry.as_bytes().len();
         self.entries.push_back(pending);
@@ -245,9 +268,10 @@ impl PendingQueue {
         entry: &EncodedEntry,
         unknown_tickets: &mut Vec<SubmissionNumber>,
     ) -> Option<SubmissionNumber> {
-        if self.is_last_sender && self.entries.front().is_some_and(|head| head.entry == *entry) {
-            self.total_bytes -= entry.as_bytes().len();
-            return self.entries.pop_front().map(|head| head.ticket);
+        if self.is_last_sender && self.entries.front().is_some_and(|head| head.entry.is_same_submission(entry)) {
+            let head = self.entries.pop_front()?;
+            self.total_bytes -= head.entry.as_bytes().len();
+            return Some(head.ticket);
         }
         self.is_last_sender &= !matches!(entry.decode(), Entry::Boot(_));
         let (content, tag) = (entry.to_content(), entry.get_offline_tag());

@@ -85,6 +85,13 @@ pub struct EntryReply {
     pub source: Option<String>,
     /// The entry's progress.
     pub status: EntryStatus,
+    /// Whether the entry's goods may be handed over now, and why.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub handover: crate::Handover,
+    /// Present if this scan was withdrawn, served offline or given on paper.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decision: Option<crate::Decision>,
     /// Present for an entry of the offline counter, unless the ledger has rejected it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub offline_outcome: Option<crate::OfflineOutcome>,
@@ -129,7 +136,8 @@ pub struct EntryReply {
     /// set, or if the node has restarted since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_step_s: Option<i64>,
-    /// Whether the node has a `stale_reason`, or has skipped blocks that may have reversed the entry.
+    /// Whether the node has a `stale_reason`, or has skipped blocks that may have reversed the entry. It is also set for a
+    /// withdrawn scan whose reversal has not committed.
     pub stale: bool,
     /// The entry's fields, with quantities in base units.
     pub entry: EntryRequest,

@@ -4,6 +4,7 @@
 mod blocks;
 mod date;
 mod entries;
+mod handover;
 mod ledger;
 mod movements;
 mod notes;
@@ -21,6 +22,9 @@ pub use blocks::{BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges,
 pub use date::{DateReply, DateSource, DateStatement};
 pub use entries::{
     Entries, EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict, create_bound_id, get_bound_depot,
+};
+pub use handover::{
+    Decision, DecisionKind, Handover, HandoverCode, HandoverQuery, Handovers, MAX_HANDOVER_QUERY_LENGTH,
 };
 pub use ledger::{
     AtHeight, Balances, Depots, Flags, Households, Lots, Messages, PendingProposals, ProposalPrediction,

@@ -4,7 +4,7 @@
  */
 
 /** @import { Question } from "./question.js" */
-/** @import { Card, Catalog, EntryRequest, NewQueueEntry, Prediction, Session, Status, Submission } from "./types.js" */
+/** @import { Card, Catalog, EntryRequest, Handover, NewQueueEntry, Prediction, Session, Status, Submission } from "./types.js" */
 
 const REQUEST_TIMEOUT_MS = 12_000;
 const SEARCH_LIMIT = 200;
@@ -254,6 +254,20 @@ export class Api {
    */
   resendEntry({ id, offlineEntry, answers }) {
     return this.#send("entries", { ...answers, ...offlineEntry, id });
+  }
+
+  /**
+   * @param {string[]} ids
+   * @param {number[]} sequences
+   * @returns {Promise<{by_id: (Handover | null)[], by_sequence: Handover[]}>} The node's present verdicts.
+   */
+  queryHandovers(ids, sequences) {
+    return this.#send(`handovers?min_height=${this.getKnownHeight()}&allow_stale=true`, { ids, sequences });
+  }
+
+  /** @param {string} id That of a scan whose goods were given on paper. */
+  async markAsGiven(id) {
+    await this.#send(`entries/${encodeURIComponent(id)}/given`, undefined, "PUT");
   }
 
   /** @param {{is_open?: boolean, has_every_device_resent?: boolean}} update */

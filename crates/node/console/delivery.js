@@ -9,10 +9,12 @@ import {
   isPostponedMessage,
   isQuestion,
 } from "./api.js";
+import { getValleyDate } from "./dates.js";
 import { describeResult } from "./entry-text.js";
 import {
   awaitsIssue,
   createIssueRequest,
+  getDecidedId,
   getLines,
   getSubmissionState,
   isHouseholdIssue,
@@ -21,12 +23,13 @@ import {
   mayDependOn,
   multiplyLines,
 } from "./entry.js";
+import { DAY_MS } from "./format.js";
 import { describeError, startPolling } from "./polling.js";
 import { isFinal, isKept } from "./queue.js";
 import { isOutage } from "./status-text.js";
 
 /** @import { Question } from "./question.js" */
-/** @import { EntryRequest, QueueEntry, Services, Submission } from "./types.js" */
+/** @import { Catalog, EntryRequest, QueueEntry, Services, Submission } from "./types.js" */
 
 const POLL_INTERVAL_MS = 1000;
 const COMMIT_WAIT_S = 5;
@@ -35,6 +38,8 @@ const COMMIT_DEADLINE_MS = 45_000;
 const QUESTION_REFRESH_INTERVAL_MS = 10_000;
 /** The node has recorded nothing for a try with one of these statuses, and would refuse it again. */
 const FINAL_REFUSAL_STATUSES = [...INVALID_REQUEST_STATUSES, 403, 404, 409];
+/** The kinds of entry that change the size of a card's household. */
+const RESIZING_KINDS = ["register", "split_household", "merge_household", "replace_card"];
 
 /**
  * @param {Submission} submission
@@ -61,6 +66,22 @@ function closeRefusedTry({ openTryCount = 1, firstTriedHeight }) {
 }
 
 /**
+ * @param {QueueEntry} entry
+ * @returns {boolean} Whether `entry` is a scan whose goods have left without a verdict.
+ */
+function isGiven({ request, isGivenOnPaper, isAlreadyGiven }) {
+  return isIssue(request) && Boolean(isGivenOnPaper || isAlreadyGiven);
+}
+
+/**
+ * @param {QueueEntry} entry
+ * @returns {boolean} Whether `entry` states a person's decision, which is sent without a prediction.
+ */
+function isDecision(entry) {
+  return isGiven(entry) || getDecidedId(entry.request) !== undefined;
+}
+
+/**
  * @param {unknown} left
  * @param {unknown} right
  * @returns {boolean}
@@ -80,14 +101,16 @@ function listTexts(question) {
 /** Dispatches `change` when `error` changes. */
 export class Delivery extends EventTarget {
   #api;
+  #catalog;
   #queue;
   #statusFeed;
   #errors = { send: "", watch: "" };
 
-  /** @param {Services} services */
-  constructor({ api, queue, statusFeed }) {
+  /** @param {Services & {catalog: Catalog}} services */
+  constructor({ api, catalog, queue, statusFeed }) {
     super();
     this.#api = api;
+    this.#catalog = catalog;
     this.#queue = queue;
     this.#statusFeed = statusFeed;
   }
@@ -125,7 +148,8 @@ export class Delivery extends EventTarget {
 
   async #sendEntries() {
     await this.#queueFlags();
-    await this.#followWithdrawals();
+    await this.#followDecisions();
+    await this.#reportPaperHandovers();
     let heldError;
     /** @type {EntryRequest[]} Later entries keep their order after these. A held issue has moved no goods yet. */
     const heldRequests = [];
@@ -184,22 +208,54 @@ export class Delivery extends EventTarget {
     return this.#usesOfflineCounter(request) ? { ...request, is_offline: true } : request;
   }
 
-  /** Ends each scan whose withdrawal the node has stored, and removes the entries that are kept no longer. */
-  async #followWithdrawals() {
+  /** Gives each scan the node's answer to its withdrawal or replacement, and removes the entries that are kept no longer. */
+  async #followDecisions() {
     for (const entry of this.#queue.entries) {
-      const scan = entry.offlineEntry && this.#queue.entries.find(({ id }) => id === entry.request.target_id);
-      if (scan && scan.state !== "refused") {
-        await this.#queue.updateEntry(scan.id, () => ({ state: "refused", reason: "The scan was withdrawn." }));
-        if (this.#queue.entries.some(({ id }) => id === `${scan.id}-offline`)) await this.#queue.removeEntry(scan.id);
-      }
+      const scan = this.#queue.entries.find(({ id }) => id === getDecidedId(entry.request));
+      if (scan && entry.submission) await this.#endScan(scan, entry);
+      else if (scan && isFinal(entry))
+        await this.#queue.updateEntry(scan.id, () => ({ decisionRefusal: entry.reason }));
       if (entry.isCleared && isFinal(entry)) await this.#queue.removeEntry(entry.id);
+    }
+  }
+
+  /**
+   * @param {QueueEntry} scan
+   * @param {QueueEntry} decision Its withdrawal or replacement, which the node has accepted.
+   */
+  async #endScan({ id, state }, { request }) {
+    if (state !== "refused") {
+      const reason = (await this.#api.findSubmission(id, 0))?.handover?.reason ?? "The scan was withdrawn.";
+      const flags = { needsFlag: false, isGivenOnPaper: false, wasDelayed: false, decisionRefusal: undefined };
+      await this.#queue.updateEntry(id, () => ({ state: "refused", reason, ...flags }));
+    }
+    if (!request.replaces_id) return;
+    // The node has created this withdrawal, and the device must keep it like any offline entry.
+    await this.#queue.addWithdrawal(id, { isCleared: true, firstTriedHeight: this.#api.getKnownHeight() });
+    await this.#queue.removeEntry(id);
+  }
+
+  /** Tells the node which of the scans that it has accepted were given on paper, so that no other device hands them over. */
+  async #reportPaperHandovers() {
+    for (const { id, state, isGivenOnPaper, isPaperReported, isAdopted } of this.#queue.entries) {
+      if (!isGivenOnPaper || isPaperReported || isAdopted || !["pending", "applied"].includes(state)) continue;
+      try {
+        await this.#api.markAsGiven(id);
+      } catch (error) {
+        if (!hasStatus(error, ...FINAL_REFUSAL_STATUSES)) throw error;
+      }
+      await this.#queue.updateEntry(id, () => ({ isPaperReported: true }));
     }
   }
 
   /** Flags the issues whose cards were reported as wrong while they were pending. */
   async #queueFlags() {
     for (const entry of this.#queue.entries.filter((other) => other.needsFlag && isFinal(other))) {
-      if (entry.earlierIssues || entry.state !== "applied") {
+      if (
+        entry.earlierIssues ||
+        !["applied", "booked"].includes(entry.state) ||
+        entry.submission?.outcome !== "applied"
+      ) {
         await this.#queue.updateEntry(entry.id, () => ({ needsFlag: false }));
         // The scan has issued nothing, unless its outcome is unknown.
         if (entry.state !== "unknown") await this.#queue.removeEntry(entry.id);
@@ -233,7 +289,7 @@ export class Delivery extends EventTarget {
   async #handleQuestion(entry, question, repeatedEntry) {
     // Another tab has sent the entry meanwhile.
     if (repeatedEntry?.id === entry.id) return this.#recordSubmission(entry, repeatedEntry);
-    if (repeatedEntry?.status !== "committed" || !isHouseholdIssue(entry.request))
+    if (repeatedEntry?.status !== "committed" || !isHouseholdIssue(entry.request) || isDecision(entry))
       return this.#recordQuestion(entry, question, awaitsIssue(entry.request, repeatedEntry));
     // The scan displays the earlier issue, with what a further one could get.
     const request = await this.#resolveRequest(entry);
@@ -278,18 +334,18 @@ export class Delivery extends EventTarget {
       return;
     }
     const isOutdated = !entry.isAwaitingIssue && this.#queue.classifyVisit(entry) === "earlier";
-    // The ledger takes a scan's goods to leave at its commit, which may follow a count or a midnight that they preceded.
-    if (isIssue(entry.request) && (isOutdated || entry.isGivenOnPaper)) return this.#abandonIssue(entry);
+    if (isIssue(entry.request) && isOutdated && !isGiven(entry)) return this.#abandonIssue(entry);
     if (firstTriedHeight === null && (await this.#needsCurrentRegister(entry))) return;
     // A question ends with its cause. A prediction records nothing, so the user can cancel the entry at any time.
     if (entry.question) {
+      if (isDecision(entry) && !entry.isAwaitingIssue) return;
       await this.#api.predictOutcome(this.#markOffline(await this.#resolveRequest(entry)), entry);
       return this.#recordQuestion(entry, undefined, false);
     }
 
     const changes = firstTriedHeight === null ? await this.#prepareFirstTry(entry) : {};
     const oldEntry = await this.#queue.updateEntry(id, (stored) => {
-      if (isFinal(stored) || stored.question || stored.isGivenOnPaper) return null;
+      if (isFinal(stored) || stored.question || stored.isGivenOnPaper !== entry.isGivenOnPaper) return null;
       if (!isEqualJson(stored.answers, entry.answers)) return null;
       if (stored.firstTriedHeight !== null) return { openTryCount: (stored.openTryCount ?? 1) + 1 };
       // If another tab's refusal has made this a first try, the next run prepares it.
@@ -308,12 +364,17 @@ export class Delivery extends EventTarget {
 
   /**
    * @param {QueueEntry} entry
-   * @returns {Promise<boolean>} Whether `entry` must wait until its node has caught up: the household's size may have
-   *   changed, or a card that the node does not know may have replaced one that has collected.
+   * @returns {Promise<boolean>} Whether `entry` must wait for a block: the household's size may have changed or be about
+   *   to, or a card that the node does not know may have replaced one that has collected.
    */
   async #needsCurrentRegister({ request, isPerPerson }) {
-    if (!this.#statusFeed.lastStatus.stale || request.household === undefined) return false;
-    if (this.#usesOfflineCounter(request)) return false;
+    if (request.household === undefined || this.#usesOfflineCounter(request)) return false;
+    if (isPerPerson) {
+      /** @type {{entries: Submission[]}} */
+      const { entries } = await this.#api.read("entries", { status: "pending", card: request.household });
+      if (entries.some(({ entry }) => RESIZING_KINDS.includes(entry.kind))) return true;
+    }
+    if (!this.#statusFeed.lastStatus.stale) return false;
     const { stale, status } = await this.#api.read(getHouseholdPath(request.household));
     return stale && (Boolean(isPerPerson) || status === "unknown");
   }
@@ -323,13 +384,11 @@ export class Delivery extends EventTarget {
    * its id, but may have lost one with its disk.
    * @param {QueueEntry} entry
    */
-  async #abandonIssue({ id, firstTriedHeight, question, isGivenOnPaper }) {
+  async #abandonIssue({ id, firstTriedHeight, question }) {
     const delay = question ? "its question had no answer" : "the depot's computer could not be reached";
-    const cause = isGivenOnPaper
-      ? "the scan is not sent after a handover on paper."
-      : `${delay} for hours after the scan.`;
+    const cause = `${delay} for hours after the scan.`;
     const state = firstTriedHeight === null ? "refused" : "unknown";
-    const reason = state === "refused" ? `Nothing was ${isGivenOnPaper ? "recorded" : "issued"}: ${cause}` : cause;
+    const reason = state === "refused" ? `Nothing was issued: ${cause}` : cause;
     await this.#queue.updateEntry(id, (stored) =>
       isFinal(stored) || stored.firstTriedHeight !== firstTriedHeight ? null : { state, reason },
     );
@@ -341,7 +400,8 @@ export class Delivery extends EventTarget {
    */
   async #submitEntry(entry, firstTriedHeight) {
     try {
-      const request = this.#markOffline(entry.request);
+      const date = isGiven(entry) && { occurred_on: await this.#fetchScanDate(entry) };
+      const request = { ...this.#markOffline(entry.request), ...date };
       await this.#recordSubmission(entry, await this.#api.submitEntry({ ...entry, request }, firstTriedHeight));
     } catch (error) {
       // After a lost disk, the node cannot tell a first try from a retry unless the client states a height.
@@ -349,6 +409,19 @@ export class Delivery extends EventTarget {
       await this.#updateOpenEntry(entry.id, { firstTriedHeight: error.height });
       await this.#submitEntry(entry, error.height);
     }
+  }
+
+  /**
+   * The ledger takes an undated scan's goods to leave at its commit, which may follow a count or a midnight that they
+   * preceded. The device's clock tells only how many midnights have passed, because its date may be wrong.
+   * @param {QueueEntry} scan
+   * @returns {Promise<string>} The depot's date at the time of `scan`.
+   */
+  async #fetchScanDate({ createdUnixMs }) {
+    const { date, depot_date: depotDate } = await this.#api.read("date");
+    const getDayUnixMs = (/** @type {number} */ unixMs) => Date.parse(getValleyDate(this.#catalog, unixMs));
+    const dayCount = Math.max(0, getDayUnixMs(Date.now()) - getDayUnixMs(createdUnixMs)) / DAY_MS;
+    return new Date(Date.parse(depotDate ?? date) - dayCount * DAY_MS).toISOString().slice(0, 10);
   }
 
   /**
@@ -369,6 +442,7 @@ export class Delivery extends EventTarget {
    */
   async #prepareFirstTry(entry) {
     const request = await this.#resolveRequest(entry);
+    if (isDecision(entry)) return { request, isPerPerson: false, firstTriedHeight: this.#api.getKnownHeight() };
     const { reason, remainders } = await this.#api.predictOutcome(this.#markOffline(request), entry);
     // A refusal that still holds is not worth a second entry's airtime.
     if (reason && (entry.isAfterRefusal || (isIssue(request) && this.#usesOfflineCounter(request))))
@@ -393,9 +467,12 @@ export class Delivery extends EventTarget {
    * @param {Submission} submission Of the offline counter.
    */
   async #recordOfflineSubmission(entry, submission) {
+    /** @type {Partial<QueueEntry>} */
     const changes = { ...convertToChanges(submission), offlineEntry: submission.entry };
     const isCopy = changes.state !== "applied" && changes.state !== "reversed";
-    if (submission.offline_outcome === "booked" && (isCopy || isIssue(entry.request))) changes.state = "booked";
+    const isStandingIssue = isIssue(entry.request) && changes.state === "applied";
+    if (submission.offline_outcome === "booked" && (isCopy || isStandingIssue)) changes.state = "booked";
+    if (entry.request.replaces_id && !entry.submission) changes.isCleared = false;
     const isFailure = !submission.offline_outcome && changes.state !== "pending" && !entry.request.target_id;
     // Someone must book what the ledger has not.
     const failure = isFailure && { isCleared: false, isGivenOnPaper: isIssue(entry.request) };

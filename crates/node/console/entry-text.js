@@ -89,7 +89,7 @@ export function describeSubject(catalog, request) {
     case "return":
       return depotName ? `Return to ${depotName}` : `Transfer ${request.waybill} taken back`;
     case "reverse":
-      return `Reversal of entry ${targetSequence}`;
+      return targetSequence === undefined ? "Withdrawal of a scan" : `Reversal of entry ${targetSequence}`;
     case "flag":
       return targetSequence === undefined ? `Flag on card ${household}` : `Flag on entry ${targetSequence}`;
     case "replace_card":

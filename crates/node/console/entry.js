@@ -33,6 +33,14 @@ export function isHouseholdIssue(request) {
 
 /**
  * @param {EntryRequest} request
+ * @returns {string | undefined} The id of the scan that `request` withdraws or replaces at the counter.
+ */
+export function getDecidedId(request) {
+  return isIssue(request) ? request.replaces_id : request.target_id;
+}
+
+/**
+ * @param {EntryRequest} request
  * @returns {boolean} Whether an open offline counter takes `request`.
  */
 export function isOfflineKind(request) {

@@ -68,7 +68,14 @@ export function createOfflinePanel({ api, queue, statusFeed, hasRole, signal }) 
     updateText(text, describeCounter(counter, isOutage(lastStatus)));
     const keptSentence = `Offline entries that only this device and the depot's computer keep: ${keptCount}.`;
     const emptySentence = counter.awaits_resend ? "This device keeps no offline entries." : "";
-    updateText(keptText, keptCount > 0 ? `${keptSentence} Do not clear this browser's data.` : emptySentence);
+    const isLate =
+      !counter.awaits_resend &&
+      !hasRole("supervisor") &&
+      queue.entries.some((entry) => isKept(entry) && entry.state === "queued");
+    const advice = isLate
+      ? "A supervisor must sign in on this device to resend them."
+      : "Do not clear this browser's data.";
+    updateText(keptText, keptCount > 0 ? `${keptSentence} ${advice}` : emptySentence);
     const buttons = [
       counter.can_open && createButton("Open the offline counter", () => updateCounter({ is_open: true })),
       counter.is_open && createButton("Close the offline counter", () => updateCounter({ is_open: false })),
@@ -86,28 +93,34 @@ export function createOfflinePanel({ api, queue, statusFeed, hasRole, signal }) 
 /**
  * @param {Context} context
  * @param {QueueEntry} entry
- * @returns {Action[]} None unless `entry` is a scan that the node holds for a commit, and the offline counter is open.
+ * @returns {Action[]} None unless the offline counter is open, and `entry` is a household's issue that has not committed.
  */
-export function listWaitingScanActions({ queue, statusFeed }, entry) {
-  const { id, request, basketText, answers, isGivenOnPaper } = entry;
-  const isWaiting = entry.state === "pending" && !entry.offlineEntry && isHouseholdIssue(request);
-  if (!isWaiting || !statusFeed.lastStatus.offline_counter.is_open || queue.isBeingWithdrawn(entry)) return [];
+export function listWaitingScanActions({ queue, statusFeed, hasRole }, entry) {
+  const { id, request, basketText, answers, createdUnixMs, isGivenOnPaper } = entry;
+  if (entry.state !== "pending" || !isHouseholdIssue(request) || !statusFeed.lastStatus.offline_counter.is_open)
+    return [];
 
-  const withdrawScan = () =>
-    queue.addEntry({ kind: "reverse", target_id: id, is_offline: true }, { id: `${id}-withdrawal`, isCleared: true });
-  /** @param {boolean} isAlreadyGiven */
-  async function replaceScan(isAlreadyGiven) {
-    await withdrawScan();
-    await queue.addEntry(request, { id: `${id}-offline`, basketText, answers, isAlreadyGiven });
+  /** @param {Partial<QueueEntry>} fields */
+  const replaceScan = (fields) =>
+    queue.addEntry(
+      { ...request, is_offline: true, replaces_id: id },
+      { basketText, answers, isCleared: true, ...fields },
+    );
+
+  // The scan keeps the mark if the offline counter cannot take its goods.
+  async function markAsGiven() {
+    await queue.updateEntry(id, () => ({ isGivenOnPaper: true }));
+    await replaceScan({ isAlreadyGiven: true, createdUnixMs });
   }
 
   /** @type {[serve: Action, mark: Action, withdraw: Action]} */
   const [serve, mark, withdraw] = [
-    ["Serve offline", () => replaceScan(false)],
-    ["Mark as given", () => replaceScan(true)],
-    ["Withdraw", withdrawScan],
+    ["Serve offline", () => replaceScan({})],
+    ["Mark as given", markAsGiven],
+    ["Withdraw", () => queue.addWithdrawal(id, { isCleared: true })],
   ];
-  // The offline counter dates an entry today, so goods that were given on an earlier day need the tally sheet.
-  if (queue.classifyVisit(entry) === "earlier") return [withdraw];
-  return isGivenOnPaper ? [mark] : [serve, mark, withdraw];
+  if (entry.offlineEntry) return hasRole("supervisor") ? [withdraw] : [];
+  if (entry.needsFlag) return [withdraw];
+  if (isGivenOnPaper) return [mark];
+  return queue.classifyVisit(entry) === "earlier" ? [mark, withdraw] : [serve, mark, withdraw];
 }

@@ -39,6 +39,10 @@
  * @property {DistinctFrom} [earlierIssues] All the issues that an adopted scan would have repeated.
  * @property {boolean} [wasDelayed] Whether the issue waited through an outage, in which clerks use tally sheets.
  * @property {boolean} [isGivenOnPaper] Whether the clerk has handed the goods over without a verdict.
+ * @property {boolean} [isPaperReported] Whether the node has been told that.
+ * @property {string} [decisionRefusal] Why the node has refused to withdraw or replace this scan.
+ * @property {string} [tabId] The tab in which the card was scanned.
+ * @property {string[]} [repeatingTabIds] The other tabs in which it was scanned again.
  * @property {EntryRequest} [offlineEntry] What the offline counter has accepted. It is sent again if the node loses it.
  * @property {boolean} [isCleared] Whether the entry is only kept for that case, and is not displayed.
  * @property {boolean} [isAlreadyGiven] Whether the goods of this offline issue had left before its verdict.

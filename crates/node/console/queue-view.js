@@ -3,7 +3,7 @@
 import { createAlert, createButton, createElement, updateChildren, updateText } from "./dom.js";
 import { describeDetails, describeGoods, describeLine, describeSubject } from "./entry-text.js";
 import { createIssueRequest, getLines, isIssue, needsSupervisor } from "./entry.js";
-import { findItem, formatQuantity, formatTime, getItemName } from "./format.js";
+import { findItem, formatQuantity, formatSentence, formatTime, getItemName } from "./format.js";
 import { describeError } from "./polling.js";
 import { acceptDisplayedIssues, isFinal, isKept, isRemovable } from "./queue.js";
 import { getVerdict } from "./verdict.js";
@@ -45,7 +45,7 @@ function renderRemainder(catalog, { item, allowance, stock }) {
  * @returns {Line[]} The part of a refused issue that is within the allowance and the stock.
  */
 export function listRemainingLines({ request, remainders = [], isGivenOnPaper, isAlreadyGiven }) {
-  return (isGivenOnPaper || isAlreadyGiven ? [] : remainders)
+  return (isGivenOnPaper || isAlreadyGiven || !isIssue(request) ? [] : remainders)
     .filter(({ available }) => available > 0)
     .map(({ item, available }) => ({
       ...getLines(request).find((line) => line.item === item),
@@ -116,6 +116,7 @@ function renderCard(context, entry, pageActions) {
       "p",
       { className: "card-detail" },
       [...details, detail].join(". "),
+      entry.decisionRefusal !== undefined && ` The last decision was refused: ${formatSentence(entry.decisionRefusal)}`,
       offer && ` Possible now: ${offer}.`,
       typeof entry.unclearedSequence === "number" &&
         entry.unclearedSequence !== entry.submission?.sequence &&

@@ -1,7 +1,7 @@
 /** @file This device's entries, from the scan until the user clears their result. All tabs share one queue. */
 
 import { getMidnightUnixMs } from "./dates.js";
-import { isIssue } from "./entry.js";
+import { getDecidedId, isIssue } from "./entry.js";
 import { DAY_MS } from "./format.js";
 import { QueueStore } from "./queue-store.js";
 
@@ -14,6 +14,7 @@ const VISIT_DURATION_MS = 30 * 60_000;
 /** After this time it is taken to belong to an earlier visit. In between, the clerk is asked. */
 const SHIFT_DURATION_MS = 8 * 3_600_000;
 const ID_PREFIX = "console-";
+const TAB_ID_KEY = "slotledger/v1/tab";
 /** An applied entry that nobody cleared is removed after this time. It remains on the node. */
 const RETENTION_MS = 7 * DAY_MS;
 
@@ -21,6 +22,13 @@ const RETENTION_MS = 7 * DAY_MS;
 function generateId() {
   const words = crypto.getRandomValues(new Uint32Array(4));
   return `${ID_PREFIX}${Array.from(words, (word) => word.toString(16).padStart(8, "0")).join("")}`;
+}
+
+/** @returns {string} The same value for as long as this tab is open, also after a reload. */
+function getTabId() {
+  const tabId = sessionStorage.getItem(TAB_ID_KEY) ?? generateId();
+  sessionStorage.setItem(TAB_ID_KEY, tabId);
+  return tabId;
 }
 
 /**
@@ -137,10 +145,18 @@ export class Queue extends EventTarget {
 
   /**
    * @param {QueueEntry} scan
-   * @returns {boolean} Whether the clerk has withdrawn `scan`, and the node has not refused that.
+   * @returns {boolean} Whether the clerk has withdrawn or replaced `scan`, and the node has not answered that.
    */
   isBeingWithdrawn({ id, state }) {
-    return state !== "refused" && this.entries.some(({ request }) => request.target_id === id);
+    return state !== "refused" && this.entries.some((entry) => getDecidedId(entry.request) === id);
+  }
+
+  /**
+   * @param {QueueEntry} entry
+   * @returns {boolean} Whether this tab has only repeated the scan of another tab, whose user may hand over the goods.
+   */
+  isScannedInOtherTab({ repeatingTabIds = [] }) {
+    return repeatingTabIds.includes(getTabId());
   }
 
   /**
@@ -156,8 +172,20 @@ export class Queue extends EventTarget {
       request,
       state: "queued",
       firstTriedHeight: null,
+      tabId: getTabId(),
       ...fields,
     });
+  }
+
+  /**
+   * @param {string} scanId
+   * @param {Partial<NewQueueEntry>} [fields]
+   */
+  async addWithdrawal(scanId, fields) {
+    await this.addEntry(
+      { kind: "reverse", target_id: scanId, is_offline: true },
+      { id: `${scanId}-withdrawal`, ...fields },
+    );
   }
 
   /**
@@ -239,13 +267,14 @@ export class Queue extends EventTarget {
    */
   #insertScan(scan, entries, store) {
     const cardEntries = entries.filter(
-      ({ request, scanSuffix }) => isIssue(request) && request.household === scan.request.household && !scanSuffix,
+      ({ request, scanSuffix, submission }) =>
+        isIssue(request) &&
+        request.household === scan.request.household &&
+        !scanSuffix &&
+        (submission || !request.replaces_id),
     );
-    // The node does not count a reversed issue as a repetition, so the device's clock alone does not outdate one.
     const isOutdated = (/** @type {QueueEntry} */ entry) =>
-      (entry.state !== "reversed" || (entry.ledgerDate ?? "") < this.#statusFeed.lastStatus.date) &&
-      (isRemovable(entry) || isKept(entry)) &&
-      this.classifyVisit(entry) === "earlier";
+      entry.state === "reversed" || ((isRemovable(entry) || isKept(entry)) && this.classifyVisit(entry) === "earlier");
     const visitEntries = cardEntries.filter(
       (entry) => !isOutdated(entry) && (!isRefusal(entry) || entry.isGivenOnPaper),
     );
@@ -259,7 +288,11 @@ export class Queue extends EventTarget {
       store.put({
         ...selected,
         author: scan.author,
-        rescanCount: (selected.rescanCount ?? 0) + Number(isFinal(selected)),
+        rescanCount: (selected.rescanCount ?? 0) + Number(isFinal(selected) || isKept(selected)),
+        repeatingTabIds: [
+          ...(selected.repeatingTabIds ?? []),
+          ...(scan.tabId && scan.tabId !== selected.tabId ? [scan.tabId] : []),
+        ],
         isRescanned: true,
         isCleared: false,
       });

@@ -1,79 +1,65 @@
-/** @file Keeps checking applied entries with the node, because another device may reverse or flag them. */
+/** @file Keeps asking the node for its verdict on each entry on screen, because other devices and depots may change it. */
 
-import { hasStatus, isQuestion } from "./api.js";
-import { CardChecks } from "./card-checks.js";
-import { convertToChanges } from "./delivery.js";
-import { hasWaybill, isHeld, isIssue } from "./entry.js";
-import { fetchIssuedLots } from "./issued-lots.js";
+import { hasWaybill, isIssue } from "./entry.js";
+import { formatSentence } from "./format.js";
 import { startPolling } from "./polling.js";
-import { isFinal } from "./queue.js";
 
-/** @import { LotState } from "./issued-lots.js" */
-/** @import { Flag, QueueEntry, Services, Submission, Waybill } from "./types.js" */
+/** @import { Handover, QueueEntry, Services, Waybill } from "./types.js" */
 
 const POLL_INTERVAL_MS = 1000;
 /** The time for which one check supports a verdict. It bridges a short loss of the connection. */
 const CHECK_VALIDITY_MS = 20_000;
-const MAX_LIST_LENGTH = 1000;
-/** The number of entries that get a request of their own in one poll, so that a poll stays short on a slow network. */
-const MAX_LOOKUP_COUNT = 24;
-/** A lot can expire by the depot's date while the height stands still, so its issue is looked up again after this time. */
-const EXPIRY_LOOKUP_INTERVAL_MS = 5000;
+/** The entries of earlier visits are never green, so they are checked less often. */
+const EARLIER_VISIT_INTERVAL_MS = 5000;
+/** The node's limit on the entries of one query. */
+const MAX_QUERY_LENGTH = 200;
 
 /**
- * @param {number} checkUnixMs
- * @returns {boolean}
+ * @param {QueueEntry} entry
+ * @returns {boolean} Whether the node has accepted `entry`, and its verdict may still change.
  */
-function isExpired(checkUnixMs) {
-  return Math.abs(Date.now() - checkUnixMs) >= CHECK_VALIDITY_MS;
+function needsChecks({ state, request, submission, isCleared }) {
+  if (!submission || isCleared) return false;
+  return state === "applied" || (["pending", "booked"].includes(state) && isIssue(request));
+}
+
+/**
+ * @param {Handover} handover
+ * @returns {Partial<QueueEntry> | null} What the entry must remember, because no later verdict takes it back.
+ */
+function convertToFinalChanges({ code, reason }) {
+  if (code === "reversed") return { state: "reversed", reason: formatSentence(reason) };
+  return ["withdrawn", "served_offline"].includes(code)
+    ? { state: "refused", reason: formatSentence(reason), isGivenOnPaper: false, wasDelayed: false }
+    : null;
 }
 
 /** Dispatches `change` after each poll, failed ones included, and when a check expires. */
 export class Revalidation extends EventTarget {
-  #services;
   #api;
   #queue;
   #hasFailed = false;
-  #pollUnixMs = 0;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #expiryTimer;
-  /** @type {Map<Submission["sequence"], string>} For a sequence, the kind of the open reversal or flag that targets it. */
-  #objections = new Map();
-  /** @type {Map<string, boolean>} Whether the node has each entry's id. It lists only those entries as reversed. */
-  #isListed = new Map();
-  /** @type {Map<string, {height: number, unixMs: number, isConclusive: boolean}>} Each entry's last check. */
+  /** @type {Map<string, {handover: Handover, unixMs: number, rescanCount?: number}>} Each entry's last check. */
   #checks = new Map();
-  /** @type {Map<string, {unixMs: number, expiredLot?: string | null}>} Each entry's last lookup. */
-  #lookups = new Map();
-  /** What the last successful poll read. */
-  #ledger = {
-    pendingSubmissions: /** @type {Submission[]} */ ([]),
-    lots: /** @type {LotState[]} */ ([]),
-    flags: /** @type {Flag[]} */ ([]),
-    waybills: /** @type {Waybill[]} */ ([]),
-  };
+  /** @type {Waybill[]} */
+  #waybills = [];
 
   /** @param {Services} services */
-  constructor(services) {
+  constructor({ api, queue }) {
     super();
-    const { api, queue } = services;
-    this.#services = services;
     this.#api = api;
     this.#queue = queue;
-    this.cardChecks = new CardChecks(services, () => this.#dispatchChange());
     const wake = startPolling({
-      task: async () => (await this.#checkEntries()) || wake(),
+      task: () => this.#checkEntries(),
       intervalMs: POLL_INTERVAL_MS,
       reportError: (message) => {
         this.#hasFailed = message !== "";
-        this.#updateObjections();
         this.#dispatchChange();
       },
     });
-    queue.addEventListener("change", () => {
-      this.#updateObjections();
-      wake();
-    });
+    queue.addEventListener("change", wake);
     document.addEventListener("visibilitychange", () => {
       this.#dispatchChange();
       wake();
@@ -81,29 +67,13 @@ export class Revalidation extends EventTarget {
   }
 
   /**
-   * @param {QueueEntry} entry An applied entry.
-   * @returns {"unchecked" | "expired" | "reversing" | "flagged" | "valid"}
+   * @param {QueueEntry} entry One that the node has accepted.
+   * @returns {Handover | "checking" | "unreachable"} The node's verdict, if it is recent and follows the last scan.
    */
-  getValidity({ id, submission }) {
+  getHandover({ id, rescanCount }) {
     const check = this.#checks.get(id);
-    const objection = this.#objections.get(submission?.sequence);
-    if (objection) return objection === "flag" ? "flagged" : "reversing";
-    if (!check) return this.#hasFailed ? "expired" : "unchecked";
-    return check.isConclusive && !isExpired(check.unixMs) ? "valid" : "expired";
-  }
-
-  /**
-   * @param {QueueEntry} entry
-   * @returns {Omit<LotState, "item"> | undefined} One of the entry's lots that is now recalled, expired or on hold.
-   */
-  findUnusableLot({ id, submission }) {
-    const unusableLot = this.#ledger.lots.find(
-      (lot) =>
-        (lot.is_recalled || lot.is_expired || isHeld(lot)) &&
-        submission?.movements?.some((movement) => movement.item === lot.item && movement.lot === lot.lot),
-    );
-    const lot = this.#lookups.get(id)?.expiredLot;
-    return unusableLot ?? (lot ? { lot, is_recalled: false, is_expired: true } : undefined);
+    if (!check || check.rescanCount !== rescanCount) return this.#hasFailed ? "unreachable" : "checking";
+    return this.#getAgeMs(id) < CHECK_VALIDITY_MS ? check.handover : "unreachable";
   }
 
   /**
@@ -111,163 +81,57 @@ export class Revalidation extends EventTarget {
    * @returns {Waybill | undefined} The waybill that the entry created.
    */
   findWaybill({ submission }) {
-    return this.#ledger.waybills.find(
-      (row) => row.sender === this.#api.session.depot && row.waybill === submission?.sequence,
-    );
+    return this.#waybills.find((row) => row.sender === this.#api.session.depot && row.waybill === submission?.sequence);
   }
 
-  #updateObjections() {
-    const { pendingSubmissions, flags } = this.#ledger;
-    const requests = [
-      ...pendingSubmissions.map(({ entry }) => entry),
-      ...this.#queue.entries
-        .filter((entry) => !isFinal(entry) || (entry.state === "applied" && !this.#checks.has(entry.id)))
-        .map(({ request }) => request),
-      ...flags.map((flag) => ({ kind: "flag", ...flag })),
-    ];
-    this.#objections = new Map(requests.map((request) => [request.target_sequence, request.kind]));
+  /**
+   * @param {string} id
+   * @returns {number} The age of the entry's last check.
+   */
+  #getAgeMs(id) {
+    return Math.abs(Date.now() - (this.#checks.get(id)?.unixMs ?? 0));
   }
 
   /** A request may hang beyond the end of a check's validity, so a timer reports that. */
   #dispatchChange() {
     clearTimeout(this.#expiryTimer);
-    const timesMs = [...this.#checks.values()].map(({ unixMs }) => unixMs).filter((unixMs) => !isExpired(unixMs));
-    if (timesMs.length > 0) {
-      this.#expiryTimer = setTimeout(
-        () => this.#dispatchChange(),
-        Math.min(...timesMs) + CHECK_VALIDITY_MS - Date.now(),
-      );
-    }
+    const delaysMs = [...this.#checks.keys()].map((id) => CHECK_VALIDITY_MS - this.#getAgeMs(id));
+    const delayMs = Math.min(...delaysMs.filter((remainingMs) => remainingMs > 0));
+    if (delayMs < Infinity) this.#expiryTimer = setTimeout(() => this.#dispatchChange(), delayMs);
     this.dispatchEvent(new Event("change"));
   }
 
-  /** @param {QueueEntry} entry */
-  async #lookUpEntry({ id, submission }) {
-    const stored = submission?.id ? await this.#api.findSubmission(submission.id, 0) : null;
-    this.#isListed.set(id, stored?.status === "committed" && stored.sequence === submission?.sequence);
-    this.#lookups.set(id, { unixMs: Date.now(), expiredLot: stored?.expired_lot });
-  }
-
-  /**
-   * @param {QueueEntry[]} entries
-   * @returns {QueueEntry[]} The issues whose verdict may change without a block and that are due for another lookup, the most
-   *   overdue first.
-   */
-  #listDueIssues(entries) {
-    /** @param {QueueEntry} entry */
-    const getAgeMs = ({ id }) => Math.abs(Date.now() - (this.#lookups.get(id)?.unixMs ?? 0));
-    return entries
-      .filter((entry) => this.#isListed.get(entry.id) && isIssue(entry.request))
-      .filter((entry) => entry.submission?.movements?.some(({ lot }) => lot))
-      .filter((entry) => getAgeMs(entry) >= EXPIRY_LOOKUP_INTERVAL_MS && this.#queue.classifyVisit(entry) === "current")
-      .sort((left, right) => getAgeMs(right) - getAgeMs(left));
-  }
-
-  /**
-   * @param {QueueEntry} entry One whose reversal the node may not list.
-   * @returns {Promise<boolean | null>} Whether the node can tell if it was reversed; `null` if it must be asked again.
-   */
-  async #checkLostEntry({ id, request, submission }) {
-    const reversal = { kind: "reverse", target_sequence: Number(submission?.sequence) };
-    let prediction;
-    try {
-      prediction = await this.#api.predictOutcome(reversal);
-    } catch (error) {
-      if (hasStatus(error, 503)) return null;
-      if (!hasStatus(error, 422)) throw error;
-      // The node asks only about an entry that it could still reverse. A refusal leaves only this entry in doubt.
-      return isQuestion(error);
-    }
-    const { rejection_code: code, reason } = prediction;
-    if (code === "already_reversed")
-      await this.#queue.updateEntry(id, () => ({ state: "reversed", reason: reason ?? "" }));
-    return code !== "not_reversible" || !isIssue(request);
-  }
-
-  /**
-   * @param {QueueEntry} entry
-   * @returns {number} The height up to which `entry` was checked.
-   */
-  #getCheckedHeight({ id, submission }) {
-    return this.#checks.get(id)?.height ?? Number(submission?.height) - 1;
-  }
-
-  /**
-   * @param {QueueEntry[]} entries
-   * @returns {Promise<boolean>} Whether the node's list of reversals is complete. A gap in its history may hide some.
-   */
-  async #checkListedEntries(entries) {
-    if (entries.length === 0) return true;
-    const height = Math.min(...entries.map((entry) => this.#getCheckedHeight(entry)));
-    const reversed = await this.#api.read("entries", { reversed_after: height, limit: MAX_LIST_LENGTH });
-    for (const submission of /** @type {Submission[]} */ (reversed.entries)) {
-      const entry = entries.find((candidate) => candidate.submission?.id === submission.id);
-      if (entry && submission.reversed_by) await this.#queue.updateEntry(entry.id, () => convertToChanges(submission));
-    }
-    return !reversed.stale;
+  async #checkEntries() {
+    const entries = this.#queue.entries.filter(needsChecks).toReversed();
+    for (const id of this.#checks.keys()) if (!entries.some((entry) => entry.id === id)) this.#checks.delete(id);
+    if (entries.some(({ request }) => hasWaybill(request)))
+      this.#waybills = (await this.#api.read("waybills", { depot: this.#api.session.depot })).waybills;
+    const dueEntries = entries.filter(
+      (entry) =>
+        this.#queue.classifyVisit(entry) === "current" ||
+        this.getHandover(entry) === "checking" ||
+        this.#getAgeMs(entry.id) >= EARLIER_VISIT_INTERVAL_MS,
+    );
+    while (dueEntries.length > 0) await this.#queryHandovers(dueEntries.splice(0, MAX_QUERY_LENGTH));
   }
 
   /** @param {QueueEntry[]} entries */
-  async #fetchLedger(entries) {
-    const { depot } = this.#api.session;
-    const [{ flags }, lots, { waybills }] = await Promise.all([
-      this.#api.read("flags", { depot }),
-      fetchIssuedLots(
-        this.#services,
-        entries.filter(({ request }) => isIssue(request)),
-      ),
-      entries.some(({ request }) => hasWaybill(request)) ? this.#api.read("waybills", { depot }) : { waybills: [] },
-    ]);
-    return { flags, lots, waybills };
-  }
-
-  /** @returns {Promise<boolean>} Whether every entry that needs a lookup has had it. */
-  async #checkEntries() {
-    const entries = this.#queue.entries.filter(({ state }) => state === "applied").toReversed();
-    for (const map of [this.#checks, this.#isListed, this.#lookups]) {
-      for (const id of map.keys()) if (!entries.some((entry) => entry.id === id)) map.delete(id);
-    }
-    if (entries.length === 0) return true;
+  async #queryHandovers(entries) {
+    // A number also names an entry whose id the node has lost.
+    const committedEntries = entries.filter(({ submission }) => typeof submission?.sequence === "number");
+    const otherEntries = entries.filter((entry) => !committedEntries.includes(entry));
     const unixMs = Date.now();
-    // The node may have lost its disk meanwhile.
-    if (this.#hasFailed || isExpired(this.#pollUnixMs)) this.#isListed.clear();
-    // Only the entries that could be green are looked up.
-    const unknownEntries = entries.filter(
-      (entry) =>
-        !this.#isListed.has(entry.id) && (!isIssue(entry.request) || this.#queue.classifyVisit(entry) === "current"),
+    const reply = await this.#api.queryHandovers(
+      otherEntries.map(({ submission }) => String(submission?.id)),
+      committedEntries.map(({ submission }) => Number(submission?.sequence)),
     );
-    const deferredEntries = unknownEntries.splice(MAX_LOOKUP_COUNT);
-    const lookupEntries = [...unknownEntries, ...this.#listDueIssues(entries)].slice(0, MAX_LOOKUP_COUNT);
-    // Pending entries are read first, so a reversal that commits between two reads appears in at least one of them.
-    const [{ height, stale, entries: pendingSubmissions }] = await Promise.all([
-      this.#api.read("entries", { status: "pending", limit: MAX_LIST_LENGTH }),
-      ...lookupEntries.map((entry) => this.#lookUpEntry(entry)),
-    ]);
-    // A node that is cut off still lists its submissions, but may lack a recall.
-    if (stale || this.#services.statusFeed.lastStatus.stale)
-      throw new Error("The depot's computer no longer follows the ledger.");
-    const outdatedEntries = entries.filter(
-      (entry) => !deferredEntries.includes(entry) && this.#getCheckedHeight(entry) !== height,
-    );
-    const ledger = outdatedEntries.length > 0 ? await this.#fetchLedger(entries) : this.#ledger;
-    const listedEntries = outdatedEntries.filter(({ id }) => this.#isListed.get(id) !== false);
-    if (!(await this.#checkListedEntries(listedEntries)))
-      listedEntries.forEach(({ id }) => this.#isListed.set(id, false));
-    const lostEntries = outdatedEntries
-      .filter(({ id }) => this.#isListed.get(id) === false)
-      .sort((left, right) => this.#getCheckedHeight(left) - this.#getCheckedHeight(right));
-    deferredEntries.push(...lostEntries.splice(MAX_LOOKUP_COUNT));
-    const results = await Promise.all(lostEntries.map((entry) => this.#checkLostEntry(entry)));
-
-    for (const entry of entries.filter((candidate) => !deferredEntries.includes(candidate))) {
-      if (results[lostEntries.indexOf(entry)] === null) continue;
-      const isConclusive = outdatedEntries.includes(entry)
-        ? (results[lostEntries.indexOf(entry)] ?? true)
-        : (this.#checks.get(entry.id)?.isConclusive ?? false);
-      this.#checks.set(entry.id, { height, unixMs, isConclusive });
+    const handovers = [...reply.by_id, ...reply.by_sequence];
+    for (const [index, { id, rescanCount }] of [...otherEntries, ...committedEntries].entries()) {
+      const handover = handovers[index];
+      if (!handover) continue;
+      this.#checks.set(id, { handover, unixMs, rescanCount });
+      const changes = convertToFinalChanges(handover);
+      if (changes) await this.#queue.updateEntry(id, () => changes);
     }
-    this.#ledger = { ...ledger, pendingSubmissions };
-    this.#pollUnixMs = unixMs;
-    return deferredEntries.length === 0;
   }
 }

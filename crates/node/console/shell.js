@@ -86,7 +86,7 @@ export async function startShell(api, signOut, scanAlert) {
 
   /** @param {Role} role */
   const hasRole = (role) => ROLES.indexOf(api.session.role) >= ROLES.indexOf(role);
-  const delivery = new Delivery({ api, queue, statusFeed });
+  const delivery = new Delivery({ api, catalog, queue, statusFeed });
   const revalidation = new Revalidation({ api, queue, statusFeed });
   const services = { api, catalog, queue, delivery, revalidation, statusFeed, hasRole };
   const routes = PAGES.filter((page) => hasRole(page.role)).map((page) => ({

@@ -56,6 +56,7 @@
  * @property {number} [target_sequence]
  * @property {boolean} [is_offline]
  * @property {string} [target_id]
+ * @property {string} [replaces_id]
  * @property {Card} [new_card]
  * @property {number} [size]
  * @property {string} [issued_on]
@@ -83,10 +84,14 @@
  * @property {Movement[]} movements
  */
 
+/** @typedef {{is_allowed: boolean, code: string, reason: string}} Handover */
+
 /**
  * @typedef {object} Submission
  * @property {string} id
  * @property {"pending" | "committed" | "unknown"} status
+ * @property {Handover} [handover] A reply that an earlier release has stored lacks it.
+ * @property {{kind: "given" | "withdrawn" | "served_offline", withdrawal_id: string | null}} [decision]
  * @property {"hand_over" | "stored" | "booked"} [offline_outcome]
  * @property {"applied" | "rejected" | null} [outcome]
  * @property {string | null} [rejection_code]

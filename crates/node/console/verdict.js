@@ -1,10 +1,11 @@
-/** @file What the user must do about a queue entry. */
+/** @file What the user must do about a queue entry: the node's verdict, and what only this device knows of the visit. */
 
 import { describeExcess, describeLine } from "./entry-text.js";
 import { getLines, isIssue } from "./entry.js";
 import { formatDate, formatSentence, formatTime } from "./format.js";
+import { isFinal } from "./queue.js";
 
-/** @import { Catalog, Context, Line, QueueEntry } from "./types.js" */
+/** @import { Catalog, Context, Handover, Line, QueueEntry } from "./types.js" */
 
 /**
  * @typedef {object} Verdict
@@ -24,12 +25,15 @@ function createVerdict(signal, heading, detail) {
   return { signal, heading, detail: formatSentence(detail) };
 }
 
-/** @type {Record<string, string | undefined>} The statuses of a card that may not collect. */
-const BLOCKED_CARD_TEXTS = {
-  replaced: "This card has been replaced",
-  suspended: "This card is suspended",
-  merged: "This household has joined another",
-  unknown: "This card is no longer in the register",
+const GIVEN_VERDICT = createVerdict(
+  "check",
+  "Already given",
+  "Its goods have left, and are booked. Give nothing more.",
+);
+/** @type {Record<string, Handover | undefined>} By the kind of an entry of this device that has no result yet. */
+const UNSENT_OBJECTIONS = {
+  reverse: { is_allowed: false, code: "reversing", reason: "A supervisor is reversing it" },
+  flag: { is_allowed: false, code: "flagged", reason: "Flagged as a wrong card" },
 };
 
 /**
@@ -76,54 +80,74 @@ function describeEarlierIssues(catalog, scan) {
 
 /**
  * @param {Context} context
- * @param {QueueEntry} entry An applied issue that the node has just confirmed.
+ * @param {QueueEntry} entry An issue that stands, as far as this device knows.
+ * @returns {Verdict | undefined} The verdict if the device knows that its goods may have left already.
+ */
+function findRepeatedVerdict({ catalog, queue }, entry) {
+  const { submission, createdUnixMs, rescanCount = 0 } = entry;
+  if (entry.isAdopted) return createVerdict("check", "Issued earlier", describeEarlierIssues(catalog, entry));
+  if (entry.isGivenOnPaper || entry.isAlreadyGiven) return GIVEN_VERDICT;
+  const isOtherTab = queue.isScannedInOtherTab(entry);
+  if (queue.classifyVisit(entry) === "current" && rescanCount <= 1 && !isOtherTab) return undefined;
+  const subject = typeof submission?.sequence === "number" ? `Entry ${submission.sequence} is for` : "This is";
+  const scanText = `${subject} the scan of ${formatTime(createdUnixMs)}${isOtherTab ? " in another tab" : ""}`;
+  return createVerdict("check", "Issued earlier", `${scanText}. Check that the goods were not collected already.`);
+}
+
+/**
+ * @param {QueueEntry} entry
+ * @param {Handover} handover It allows the handover.
  * @returns {Verdict}
  */
-function getIssuedVerdict({ catalog, queue, revalidation }, entry) {
-  const { submission, createdUnixMs, rescanCount = 0 } = entry;
-  const entryText = `Entry ${submission?.sequence}`;
-  const cardStatus = revalidation.cardChecks.getStatus(entry);
-  if (cardStatus === "unchecked") return createVerdict("wait", "Wait", "Checking the card.");
-  const lot = revalidation.findUnusableLot(entry);
-  const cause =
-    BLOCKED_CARD_TEXTS[cardStatus ?? ""] ||
-    (lot?.is_recalled && `Lot ${lot.lot} is now recalled`) ||
-    (lot?.is_expired && `Lot ${lot.lot} is now expired`) ||
-    (lot && `Lot ${lot.lot} is now on hold`) ||
-    (revalidation.getValidity(entry) === "flagged" && "Flagged as a wrong card");
-  if (cause) {
-    const advice = `If its goods have not left, a supervisor can reverse ${entryText.toLowerCase()}.`;
-    return createVerdict("stop", "Do not hand over", `${cause}. ${advice}`);
-  }
-  if (entry.isAdopted) return createVerdict("check", "Issued earlier", describeEarlierIssues(catalog, entry));
-  if (entry.isGivenOnPaper)
-    return createVerdict("check", "Already given", `${entryText} books what was given on paper. Give nothing more.`);
-  if (queue.classifyVisit(entry) !== "current" || rescanCount > 1) {
-    const detail = `${entryText} is for the scan of ${formatTime(createdUnixMs)}. Check that the goods were not collected already.`;
-    return createVerdict("check", "Issued earlier", detail);
-  }
+function getAllowedVerdict({ submission, isRescanned, wasDelayed }, { code, reason }) {
+  const isOffline = code === "hand_over_offline";
   const sentences = [
-    entryText,
-    entry.isRescanned && "Scanned again: give it once only",
-    entry.wasDelayed && "It waited through an outage: if the goods were given on paper, give nothing more",
+    !isOffline && `Entry ${submission?.sequence}`,
+    isRescanned && "Scanned again: give it once only",
+    wasDelayed && "It waited through an outage: if the goods were given on paper, give nothing more",
+    isOffline && formatSentence(reason),
   ];
-  return createVerdict("go", "Hand over", sentences.filter(Boolean).join(". "));
+  const detail = sentences.filter(Boolean).join(". ");
+  return isOffline ? createVerdict("offline", "Hand over offline", detail) : createVerdict("go", "Hand over", detail);
 }
 
 /**
  * @param {Context} context
- * @param {QueueEntry} entry An applied entry.
+ * @param {QueueEntry} entry An applied entry, or an issue that the offline counter has accepted.
  * @returns {Verdict}
  */
-function getAppliedVerdict(context, entry) {
-  const validity = context.revalidation.getValidity(entry);
-  if (validity === "reversing") return createVerdict("wait", "Wait", "A supervisor is reversing it.");
-  if (validity === "unchecked") return createVerdict("wait", "Wait", "Checking with the depot's computer.");
-  if (validity === "expired") {
-    const detail = `Entry ${entry.submission?.sequence} was recorded, but this device cannot see now whether it still stands.`;
-    return createVerdict("check", isIssue(entry.request) ? "Ask a supervisor" : "Not checked", detail);
+function getAcceptedVerdict(context, entry) {
+  const { request, submission } = entry;
+  const sequence = submission?.sequence ?? undefined;
+  // The node cannot know what this device has not sent yet.
+  const objection = context.queue.entries.find(
+    (other) => sequence !== undefined && other.request.target_sequence === sequence && !isFinal(other),
+  );
+  const handover = objection ? UNSENT_OBJECTIONS[objection.request.kind] : context.revalidation.getHandover(entry);
+  if (!handover || handover === "checking") return createVerdict("wait", "Wait", "Checking with the depot's computer.");
+  const repeatedVerdict = isIssue(request) ? findRepeatedVerdict(context, entry) : undefined;
+  if (handover === "unreachable" || handover.code === "unchecked") {
+    if (repeatedVerdict) return repeatedVerdict;
+    const subject = sequence === undefined ? "It was accepted offline" : `Entry ${sequence} was recorded`;
+    const detail = `${subject}, but this device cannot see now whether it still stands.`;
+    return createVerdict("check", isIssue(request) ? "Ask a supervisor" : "Not checked", detail);
   }
-  return isIssue(entry.request) ? getIssuedVerdict(context, entry) : getRecordedVerdict(context, entry);
+  if (handover.is_allowed) return repeatedVerdict ?? getAllowedVerdict(entry, handover);
+  switch (handover.code) {
+    case "waiting":
+    case "reversing":
+      return createVerdict("wait", "Wait", handover.reason);
+    case "already_given":
+      return entry.isAdopted && repeatedVerdict ? repeatedVerdict : GIVEN_VERDICT;
+    case "recorded":
+      if (!isIssue(request)) return getRecordedVerdict(context, entry);
+      return repeatedVerdict ?? createVerdict("check", "Issued earlier", handover.reason);
+    default: {
+      const advice = `If its goods have not left, a supervisor can ${sequence === undefined ? "withdraw it" : `reverse entry ${sequence}`}.`;
+      if (!isIssue(request)) return createVerdict("stop", "Not recorded", handover.reason);
+      return createVerdict("stop", "Do not hand over", `${formatSentence(handover.reason)} ${advice}`);
+    }
+  }
 }
 
 /**
@@ -131,8 +155,11 @@ function getAppliedVerdict(context, entry) {
  * @param {QueueEntry} entry An entry without a result.
  * @returns {Verdict}
  */
-function getOpenVerdict({ api }, { state, author, warning, question, isAwaitingIssue, isGivenOnPaper }) {
-  const heading = isGivenOnPaper ? "Given on paper" : "Wait";
+function getOpenVerdict({ api, revalidation }, entry) {
+  const { state, author, warning, question, isAwaitingIssue, isGivenOnPaper } = entry;
+  const handover = revalidation.getHandover(entry);
+  const isGiven = isGivenOnPaper || (typeof handover === "object" && handover.code === "already_given");
+  const heading = isGiven ? "Given on paper" : "Wait";
   if (state === "pending") {
     const detail = warning ? `Likely to be refused: ${warning}` : "The other depots have not confirmed it yet.";
     return createVerdict("wait", heading, detail);
@@ -154,33 +181,31 @@ function getOpenVerdict({ api }, { state, author, warning, question, isAwaitingI
  * @param {QueueEntry} entry An entry of the offline counter that is kept or booked.
  * @returns {Verdict}
  */
-function getOfflineVerdict({ queue }, entry) {
-  const { state, request, question, createdUnixMs } = entry;
+function getOfflineVerdict(context, entry) {
+  const { state, request, question } = entry;
   if (state === "queued" && question) return createVerdict("check", "Not resent", question.text);
+  if (isIssue(request)) return getAcceptedVerdict(context, entry);
   const progress = state === "booked" ? "It is now in the ledger." : "No other depot has seen it yet.";
-  if (!isIssue(request)) return createVerdict("offline", "Stored offline", progress);
-  if (entry.isAlreadyGiven) return createVerdict("check", "Already given", `Give nothing more. ${progress}`);
-  if (queue.classifyVisit(entry) !== "current") {
-    const detail = `This is the scan of ${formatTime(createdUnixMs)}. Check that the goods were not collected already.`;
-    return createVerdict("check", "Issued earlier", `${detail} ${progress}`);
-  }
-  const repetition = entry.isRescanned ? "Scanned again: give it once only. " : "";
-  return createVerdict("offline", "Hand over offline", `${repetition}${progress}`);
+  return createVerdict("offline", "Stored offline", progress);
 }
 
 /**
- * Only an applied entry that the node has just confirmed has the signal `go`.
+ * Only an entry that the node has just confirmed has the signal `go`, or `offline` if it is an issue.
  * @param {Context} context
  * @param {QueueEntry} entry
  * @returns {Verdict}
  */
 export function getVerdict(context, entry) {
-  const { state, request, reason = "" } = entry;
+  const { state, request, submission } = entry;
+  const reason = entry.reason ? formatSentence(entry.reason) : "";
   /** @type {(heading: string, detail: string) => Verdict} */
   const createRefusal = (heading, detail) =>
     createVerdict("stop", isIssue(request) ? "Do not hand over" : heading, detail);
   if (entry.needsFlag) return createRefusal("Flagged", "Wrong card. If the issue is recorded, this device flags it.");
   if (context.queue.isBeingWithdrawn(entry)) return createVerdict("wait", "Wait", "It is being withdrawn.");
+  // Another entry has taken over its goods, so its own result no longer matters.
+  if (isFinal(entry) && submission?.decision?.kind === "given" && submission.decision.withdrawal_id)
+    return GIVEN_VERDICT;
   switch (state) {
     case "queued":
     case "pending":
@@ -188,7 +213,7 @@ export function getVerdict(context, entry) {
     case "booked":
       return getOfflineVerdict(context, entry);
     case "applied":
-      return getAppliedVerdict(context, entry);
+      return getAcceptedVerdict(context, entry);
     case "reversed":
       return createRefusal(request.kind === "flag" ? "Dismissed" : "Reversed", reason);
     case "rejected":
@@ -201,7 +226,7 @@ export function getVerdict(context, entry) {
     case "unknown": {
       const advice = context.hasRole("supervisor") ? "look for it under Entries" : "ask a supervisor to check";
       const cause = formatSentence(reason || "the depot's computer lost its disk");
-      return createRefusal("Outcome unknown", `It may have been recorded; ${advice}. ${cause}`);
+      return createRefusal("Outcome unknown", `The outcome is unknown. It may have been recorded; ${advice}. ${cause}`);
     }
   }
 }

@@ -182,7 +182,7 @@ fn rebuild_database<E>(
     write_batch(&mut writer, &mut WriteBatch { voting_state, ..WriteBatch::default() })?;
     // The added blocks would let the backup of a former disk pass for one that has every offline entry.
     delete_record_unless_covered(&config.secret_key_file, old_position)?;
-    let (_directory_lock, copy_directory) = replacement.commit(writer, old_database)?;
+    let (_directory_lock, copy_directory) = replacement.commit(writer, old_database, &ledger, config.index)?;
     let checkpoints = Checkpoints::open(directory, &Reader::open(directory)?)?;
     checkpoint.iter().try_for_each(|state| checkpoints.write_state(state))?;
     if height > 0 {

@@ -153,9 +153,11 @@ fn write_commit<T: Transaction>(
     committee: &mut Committee,
 ) -> Result<(), T::Error> {
     transaction.insert_block(commit)?;
-    for (index, ticket) in commit.own_entries.iter().filter_map(|own| Some((own.index, own.ticket?))) {
+    for (index, entry, ticket) in commit.own_entries.iter().filter_map(|own| Some((own.index, &own.entry, own.ticket?)))
+    {
         let position = Position { height: commit.header.height, index, sequence: commit.sequences[index] };
-        transaction.resolve_submission(ticket, SubmissionState::Committed(position, commit.outcomes[index].clone()))?;
+        let state = SubmissionState::Committed(position, commit.outcomes[index].clone());
+        transaction.resolve_submission(ticket, state, Some(entry))?;
     }
     transaction.insert_unmatched_entries(commit)?;
     resolve_as_unknown(transaction, &commit.unknown_tickets)?;
@@ -177,5 +179,5 @@ fn write_installation<T: Transaction>(transaction: &mut T, installation: &Instal
 }
 
 fn resolve_as_unknown<T: Transaction>(transaction: &mut T, tickets: &[SubmissionNumber]) -> Result<(), T::Error> {
-    tickets.iter().try_for_each(|&ticket| transaction.resolve_submission(ticket, SubmissionState::Unknown))
+    tickets.iter().try_for_each(|&ticket| transaction.resolve_submission(ticket, SubmissionState::Unknown, None))
 }

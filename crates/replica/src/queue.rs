@@ -5,10 +5,11 @@ use std::collections::VecDeque;
 use slotledger_core_api::{SubmissionNumber, SubmitError};
 use slotledger_ledger::{Date, EncodedEntry, OfflinePreview, QueuePreview};
 
-use crate::records::{RequestHash, Submission, SubmissionContext, SubmissionState};
+use crate::records::{RequestHash, ScanDecision, Submission, SubmissionContext, SubmissionState};
 use crate::refusal::Refusal;
 use crate::store::Store;
 use crate::view::View;
+use crate::withdrawals::predict_targets;
 
 /// An entry from a client or from the node itself, before it has a ticket.
 pub(crate) struct NewSubmission {
@@ -20,6 +21,8 @@ pub(crate) struct NewSubmission {
     pub source: Option<String>,
     /// What later entries are compared with.
     pub context: SubmissionContext,
+    /// What it decides about a scan.
+    pub decision: Option<ScanDecision>,
     /// The entry.
     pub entry: EncodedEntry,
     /// The name of the token's holder.
@@ -72,12 +75,39 @@ impl SubmissionQueue {
         Ok(store.get_pending_submissions()?.into_iter().chain(self.iter_unsynced(store)?.cloned()).collect())
     }
 
+    /// As [`Self::list_queued_submissions`], with the target that each withdrawal has if they commit next.
+    pub fn list_predicted_submissions<S: Store>(&self, view: &View, store: &S) -> Result<Vec<Submission>, S::Error> {
+        let mut submissions = self.list_queued_submissions(store)?;
+        predict_targets(view, store, &mut submissions).map(|()| submissions)
+    }
+
+    /// Returns the submissions with a decision about the scan `target_id`, in their order.
+    pub fn list_decisions<S: Store>(&self, store: &S, target_id: &str) -> Result<Vec<Submission>, S::Error> {
+        let mut submissions = store.list_decisions(target_id)?;
+        let last_ticket = submissions.last().map_or(0, |submission| submission.ticket);
+        let is_match = |it: &&Submission| it.decision.as_ref().is_some_and(|decision| decision.target_id == target_id);
+        submissions.extend(self.unsynced.iter().filter(|it| it.ticket > last_ticket).filter(is_match).cloned());
+        Ok(submissions)
+    }
+
+    /// Takes back the latest `submissions`, which have not reached the core.
+    pub fn remove_submissions(&mut self, submissions: &[Submission]) {
+        if let Some(first) = submissions.first() {
+            self.unsynced.retain(|submission| submission.ticket < first.ticket);
+            self.drop_previews();
+        }
+    }
+
+    fn drop_previews(&mut self) {
+        (self.preview, self.offline_preview) = (None, None);
+    }
+
     /// Returns the entries of [`Self::list_queued_submissions`]. It reads `store` once for each height.
     pub fn get_preview<S: Store>(&mut self, view: &View, store: &S) -> Result<&mut QueuePreview, S::Error> {
         self.drop_outdated_preview(view);
         if self.preview.is_none() {
             let mut preview = QueuePreview::new(&view.ledger, view.depot);
-            for submission in self.list_queued_submissions(store)? {
+            for submission in self.list_predicted_submissions(view, store)? {
                 preview.push_entry(submission.entry.clone(), submission.get_acceptance());
             }
             (self.preview, self.is_preview_reusable) = (Some(preview), view.is_recovered);
@@ -94,7 +124,7 @@ impl SubmissionQueue {
     ) -> Result<&mut OfflinePreview, S::Error> {
         if self.offline_preview.as_ref().is_none_or(|preview| preview.get_base() != (view.ledger.height(), date)) {
             let mut preview = OfflinePreview::new(&view.ledger, view.depot, date);
-            for submission in self.list_queued_submissions(store)? {
+            for submission in self.list_predicted_submissions(view, store)? {
                 preview.push_entry(submission.entry.clone(), submission.get_acceptance());
             }
             self.offline_preview = Some(preview);
@@ -109,11 +139,6 @@ impl SubmissionQueue {
             Some(preview) => Ok(preview.get_next_client_sequence()),
             None => Ok(self.get_preview(view, store)?.get_next_client_sequence()),
         }
-    }
-
-    /// Returns whether the offline counter has withdrawn the queued `submission`.
-    pub fn is_withdrawn(&self, submission: &Submission) -> bool {
-        self.offline_preview.as_ref().is_some_and(|preview| preview.is_withdrawn(submission.ticket))
     }
 
     /// Releases a preview that `view` has outdated, which keeps an old state in memory.
@@ -152,18 +177,41 @@ impl SubmissionQueue {
         new_submission: NewSubmission,
         submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
     ) -> Result<SubmissionNumber, Refusal> {
-        if new_submission.entry.get_offline_tag().is_none() {
+        let is_mark = new_submission.is_unknown && new_submission.decision.is_some();
+        if new_submission.entry.get_offline_tag().is_none() && !is_mark {
             check_view(view)?;
         }
-        let NewSubmission { id, request_hash, source, context, entry, submitted_by, submitted_unix_ms, is_unknown } =
-            new_submission;
+        let NewSubmission {
+            id,
+            request_hash,
+            source,
+            context,
+            decision,
+            entry,
+            submitted_by,
+            submitted_unix_ms,
+            is_unknown,
+        } = new_submission;
         let state = if is_unknown { SubmissionState::Unknown } else { SubmissionState::Pending };
         let ticket = self.get_last_ticket(view) + 1;
-        let submission =
-            Submission { ticket, id, request_hash, source, context, entry, submitted_by, submitted_unix_ms, state };
+        let submission = Submission {
+            ticket,
+            id,
+            request_hash,
+            source,
+            context,
+            decision,
+            entry,
+            submitted_by,
+            submitted_unix_ms,
+            state,
+        };
         submit(submission.clone())?;
         if submission.source.is_some() {
             self.last_source_ticket = ticket;
+        }
+        if submission.is_withdrawal() {
+            self.drop_previews();
         }
         if let Some(preview) = self.preview.as_mut().filter(|_| !is_unknown) {
             preview.push_entry(submission.entry.clone(), submission.get_acceptance());
@@ -177,6 +225,6 @@ impl SubmissionQueue {
 
     fn find_unsynced(&mut self, view: &View, id: Option<&str>) -> Option<&Submission> {
         self.unsynced.retain(|submission| submission.ticket > view.last_ticket);
-        self.unsynced.iter().find(|submission| submission.id.as_deref() == id)
+        self.unsynced.iter().find(|it| it.id.as_deref() == id && (id.is_some() || it.decision.is_none()))
     }
 }

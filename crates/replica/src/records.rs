@@ -3,7 +3,11 @@
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::{Installation, SubmissionNumber};
 use slotledger_crypto::Digest;
-use slotledger_ledger::{Acceptance, CardNumber, Date, EncodedEntry, EntryRequest, Ledger, Outcome};
+use slotledger_http_api::DecisionKind;
+use slotledger_ledger::{
+    Acceptance, Beneficiary, CardNumber, Date, EncodedEntry, Entry, EntryRequest, FlagTarget, Issue, Ledger, Movement,
+    Outcome,
+};
 
 /// Identifies a request as its client wrote it.
 pub type RequestHash = [u8; 16];
@@ -26,7 +30,11 @@ pub struct Submission {
     /// What later entries are compared with. Only a submission with a `request_hash` has it stored.
     #[serde(skip)]
     pub context: SubmissionContext,
-    /// The entry.
+    /// What it decides about a scan. Only a submission with a `request_hash` has one. If it has no `id`, it only records
+    /// that decision, and its state is [`SubmissionState::Unknown`] because it is never sent.
+    #[serde(skip)]
+    pub decision: Option<ScanDecision>,
+    /// The entry. A withdrawal has its true target once it is committed.
     pub entry: EncodedEntry,
     /// The name of the token's holder.
     pub submitted_by: String,
@@ -43,12 +51,65 @@ impl Submission {
         Some(position.sequence)
     }
 
+    /// Returns whether the entry is an issue to a household, other than a late issue.
+    pub fn is_household_issue(&self) -> bool {
+        matches!(self.entry.decode(), Entry::Issue(Issue { beneficiary: Beneficiary::Household(_), .. }))
+    }
+
+    /// Returns the id of the scan that the entry reverses, if it is a withdrawal that names one.
+    pub fn get_withdrawn_id(&self) -> Option<&str> {
+        let decision = self.decision.as_ref().filter(|_| self.entry.get_reversed_sequence().is_some());
+        decision.map(|decision| &*decision.target_id)
+    }
+
+    /// Returns whether [`Self::get_withdrawn_id`] has a result.
+    pub fn is_withdrawal(&self) -> bool {
+        self.get_withdrawn_id().is_some()
+    }
+
+    /// Returns the committed entry that this one reverses or flags, unless it is a withdrawal.
+    pub fn get_objected_sequence(&self) -> Option<u64> {
+        match self.entry.decode() {
+            Entry::Flag(FlagTarget::Entry(sequence)) => Some(sequence),
+            _ => self.entry.get_reversed_sequence().filter(|_| !self.entry.is_withdrawal() && self.decision.is_none()),
+        }
+    }
+
+    /// Describes the entry, which had `movements`, in the form in which a client can send it again.
+    pub fn describe_entry(&self, ledger: &Ledger, movements: &[Movement]) -> EntryRequest {
+        let Some(target_id) = self.get_withdrawn_id() else {
+            return ledger.describe_entry(&self.entry.resolve_target(movements));
+        };
+        let request = ledger.describe_executed_entry(&self.entry, movements);
+        let needs_position = request.offline_tag.is_some() && request.target_sequence.is_none();
+        let predicted_sequence = self.entry.get_reversed_sequence().filter(|_| needs_position);
+        EntryRequest { target_id: Some(target_id.into()), predicted_sequence, ..request }
+    }
+
     /// Returns what orders the entry against a count.
     pub fn get_acceptance(&self) -> Acceptance {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.submitted_unix_ms.to_le_bytes()).update(self.id.as_deref().unwrap_or("").as_bytes());
         let checksum = u32::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"));
         Acceptance { ticket: self.ticket, checksum, date: self.context.accepted_at.map(|it| it.date) }
+    }
+}
+
+/// What a person has decided about a scan. Database format versions below 7 lack it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScanDecision {
+    /// The scan's id, which no restart, restore or replacement of the node changes.
+    pub target_id: String,
+    /// What was decided.
+    pub kind: DecisionKind,
+    /// The id of the entry that books the goods instead.
+    pub replacement_id: Option<String>,
+}
+
+impl ScanDecision {
+    /// Returns the decision without a replacement.
+    pub fn new(target_id: &str, kind: DecisionKind) -> Self {
+        Self { target_id: target_id.into(), kind, replacement_id: None }
     }
 }
 

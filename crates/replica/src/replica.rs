@@ -11,6 +11,7 @@ use crate::queue::{NewSubmission, SubmissionQueue};
 use crate::records::Submission;
 use crate::store::Store;
 use crate::view::{StaleReason, View};
+use crate::withdrawals::resolve_withdrawals;
 
 /// The time between two calls of [`Replica::review_state`].
 pub const REVIEW_INTERVAL_US: i64 = 5_000_000;
@@ -131,14 +132,16 @@ impl Replica {
             None if is_stalled => LedgerState::Stalled,
             None => LedgerState::Running,
         };
-        let pending_entries = store.get_pending_submissions()?.into_iter().map(|pending| {
+        let pending_submissions = store.get_pending_submissions()?;
+        let withdrawals = resolve_withdrawals(view, store, &pending_submissions)?;
+        let pending_entries = pending_submissions.into_iter().map(|pending| {
             let Submission { ticket, entry, submitted_unix_ms, .. } = pending;
             PendingEntry { ticket, entry, submitted_unix_ms }
         });
         let pending_entries = Vec::from_iter(pending_entries);
         self.review_offline_counter(view, store, status, &pending_entries)?;
         let (ledger, now_us) = (&*view.ledger, clock.monotonic_us);
-        let (review, report) = self.calendar.review_ledger(ledger, state, view.depot, &pending_entries, clock);
+        let (mut review, report) = self.calendar.review_ledger(ledger, state, view.depot, &pending_entries, clock);
         self.log_state(view, status);
         if review.hold.is_none()
             && state != LedgerState::Stale
@@ -154,6 +157,7 @@ impl Replica {
                 request_hash: None,
                 source: None,
                 context: Default::default(),
+                decision: None,
                 entry,
                 submitted_by: String::new(),
                 submitted_unix_ms,
@@ -163,6 +167,9 @@ impl Replica {
                 Ok(ticket) => tracing::info!(ticket, "generated entry submitted"),
                 Err(refusal) => tracing::debug!(%refusal, "generated entry deferred"),
             }
+        }
+        if !withdrawals.is_empty() {
+            review.hold.get_or_insert_default().withdrawals = withdrawals;
         }
         Ok(review)
     }

@@ -26,6 +26,12 @@ pub trait Store {
     fn find_commit_height(&self, sequence: u64) -> Result<Option<u64>, Self::Error>;
     /// Returns whether a submission with a source has a higher ticket than `ticket`.
     fn has_source_after(&self, ticket: SubmissionNumber) -> Result<bool, Self::Error>;
+    /// Returns whether the committed entry with `sequence` is a submission on this disk.
+    fn has_submission(&self, sequence: u64) -> Result<bool, Self::Error>;
+    /// Returns the submissions with a decision about the scan `target_id`, in ticket order.
+    fn list_decisions(&self, target_id: &str) -> Result<Vec<Submission>, Self::Error>;
+    /// Returns the pending reversals and flags that name the committed entry `sequence` by that number.
+    fn list_pending_objections(&self, sequence: u64) -> Result<Vec<EncodedEntry>, Self::Error>;
     /// Returns the greatest height with which `content` was passed to [`Transaction::insert_unmatched_entry`].
     fn find_unmatched_entry(&self, content: &EncodedEntry) -> Result<Option<u64>, Self::Error>;
     /// Returns the last height above `min_height` of an unmatched entry that `is_match`, or that is too old to be compared.
@@ -86,8 +92,14 @@ pub trait Transaction {
 
     /// Adds `submission`. It fails if the ticket or the id exists.
     fn insert_submission(&mut self, submission: &Submission) -> Result<(), Self::Error>;
-    /// Gives the submission with `ticket` its final `state`. It fails unless that submission is pending.
-    fn resolve_submission(&mut self, ticket: SubmissionNumber, state: SubmissionState) -> Result<(), Self::Error>;
+    /// Gives the submission with `ticket` its final `state`, and the form `committed_entry` that its block has. It fails
+    /// unless that submission is pending.
+    fn resolve_submission(
+        &mut self,
+        ticket: SubmissionNumber,
+        state: SubmissionState,
+        committed_entry: Option<&EncodedEntry>,
+    ) -> Result<(), Self::Error>;
     /// Records an *unmatched entry*: an entry of this depot at `height` that no submission on this disk explains.
     fn insert_unmatched_entry(&mut self, content: &EncodedEntry, height: u64) -> Result<(), Self::Error>;
     /// Appends the next block.

@@ -98,6 +98,8 @@ pub struct Disk {
     download: Vec<u8>,
     submissions: BTreeMap<SubmissionNumber, Submission>,
     tickets_by_id: BTreeMap<String, SubmissionNumber>,
+    /// By the id of a scan, the submissions with a decision about it.
+    decision_tickets: BTreeMap<String, Vec<SubmissionNumber>>,
     pending_tickets: BTreeSet<SubmissionNumber>,
     unmatched_heights: BTreeMap<EncodedEntry, u64>,
     /// The depot's committed entries by sequence number, each with its height.
@@ -139,6 +141,20 @@ impl Store for Disk {
 
     fn find_submission(&self, id: &str) -> Result<Option<Submission>, Infallible> {
         Ok(self.tickets_by_id.get(id).map(|ticket| self.submissions[ticket].clone()))
+    }
+
+    fn has_submission(&self, sequence: u64) -> Result<bool, Infallible> {
+        Ok(self.submissions.values().any(|submission| submission.get_sequence() == Some(sequence)))
+    }
+
+    fn list_decisions(&self, target_id: &str) -> Result<Vec<Submission>, Infallible> {
+        let tickets = self.decision_tickets.get(target_id).into_iter().flatten();
+        Ok(tickets.map(|ticket| self.submissions[ticket].clone()).collect())
+    }
+
+    fn list_pending_objections(&self, sequence: u64) -> Result<Vec<EncodedEntry>, Infallible> {
+        let submissions = self.pending_tickets.iter().map(|ticket| &self.submissions[ticket]);
+        Ok(submissions.filter(|it| it.get_objected_sequence() == Some(sequence)).map(|it| it.entry.clone()).collect())
     }
 
     fn find_commit_height(&self, sequence: u64) -> Result<Option<u64>, Infallible> {
@@ -230,14 +246,24 @@ impl Transaction for Disk {
         if matches!(submission.state, SubmissionState::Pending) {
             self.pending_tickets.insert(ticket);
         }
+        if let Some(decision) = &submission.decision {
+            self.decision_tickets.entry(decision.target_id.clone()).or_default().push(ticket);
+        }
         let is_new = self.submissions.insert(ticket, submission.clone()).is_none()
             && submission.id.clone().is_none_or(|id| self.tickets_by_id.insert(id, ticket).is_none());
         is_new.then_some(()).ok_or_else(|| format!("stored ticket {ticket} or its id twice"))
     }
 
-    fn resolve_submission(&mut self, ticket: SubmissionNumber, state: SubmissionState) -> Result<(), String> {
+    fn resolve_submission(
+        &mut self,
+        ticket: SubmissionNumber,
+        state: SubmissionState,
+        committed_entry: Option<&EncodedEntry>,
+    ) -> Result<(), String> {
         let submission = self.submissions.get_mut(&ticket).filter(|_| self.pending_tickets.remove(&ticket));
-        submission.ok_or_else(|| format!("resolved ticket {ticket}, which is not pending"))?.state = state;
+        let submission = submission.ok_or_else(|| format!("resolved ticket {ticket}, which is not pending"))?;
+        submission.state = state;
+        submission.entry = committed_entry.unwrap_or(&submission.entry).clone();
         Ok(())
     }
 

@@ -6,18 +6,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use slotledger_client::{Client, ClientError, EntryReply, EntryStatus};
-use slotledger_http_api::OfflineOutcome;
+use slotledger_http_api::{Handover, HandoverCode, OfflineOutcome};
 use slotledger_ledger::{Catalog, EntryRequest, Quantity};
 
 use self::entry_arguments::EntryArguments;
 use crate::answer_arguments::AnswerArguments;
 use crate::connection::ConnectionArguments;
-use crate::output::{format_quantity, print_json, print_line, print_table};
+use crate::output::{format_quantity, print_diagnostic, print_json, print_line, print_table};
 use crate::questions::answer_questions;
 
 /// Submit one entry and wait for its commit
 ///
-/// Fails unless the entry is committed and applied, or accepted with --no-wait or --is-offline.
+/// Fails unless the node's verdict is that the entry stands and its goods may be handed over, or --no-wait leaves it
+/// pending.
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
 pub struct Arguments {
@@ -56,6 +57,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let id = client.create_id(&hex::encode(rand::random::<[u8; 8]>()))?;
         client.record_generated_id(&id).map(|()| id)
     };
+    let is_id_generated = arguments.id.is_none();
     let id = arguments.id.map_or_else(|| client.retry_until(deadline, create_id), Ok)?;
     let catalog = client.retry_until(deadline, Client::get_catalog)?;
     let request = arguments.entry.into_request(|name| {
@@ -72,6 +74,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     check_other_depots(&client, &id, &request, &catalog)?;
     let mut body = arguments.answers.create_body(&request)?;
+    if is_id_generated {
+        print_diagnostic(format!("submitting with --id {id}; add that option if you repeat the command"));
+    }
     let mut first_deadline = Some(deadline);
     let result = answer_questions(&mut body, |body| {
         // The timeout starts again after each answer.
@@ -92,22 +97,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     if arguments.json { print_json(&reply) } else { print_reply(&reply, &catalog) }
         .with_context(|| format!("the node has the entry; repeat the command with --id {id:?} to learn its outcome"))?;
-    match (reply.status, reply.verdict.reason, reply.reversed_by) {
-        (.., None) if reply.offline_outcome == Some(OfflineOutcome::Booked) => Ok(()),
-        (EntryStatus::Pending, ..) if !no_wait => bail!(retry_hint),
-        (EntryStatus::Unknown, Some(reason), _) => bail!("entry {id:?} is not confirmed: {reason}"),
-        (EntryStatus::Unknown, ..) => bail!("the node lost its disk and cannot tell whether entry {id:?} was recorded"),
-        (_, Some(reason), _) => bail!("entry rejected: {reason}"),
-        (_, _, Some(reversal)) => match reversal.sequence {
-            Some(sequence) => bail!("entry {id:?} was applied, but entry {sequence} reversed it"),
-            None => bail!("entry {id:?} was applied, but officers undid it"),
-        },
-        (EntryStatus::Committed, ..) if reply.stale => {
-            bail!("entry {id:?} was applied, but the node lacks later blocks and cannot tell whether it was reversed")
+    let Handover { code, reason, .. } = reply.handover;
+    match code {
+        HandoverCode::HandOver | HandoverCode::HandOverOffline => Ok(()),
+        HandoverCode::Recorded | HandoverCode::StoredOffline => Ok(()),
+        // The node accepts a withdrawal even if its offline counter has closed.
+        HandoverCode::Waiting if is_offline && request.target_id.is_none() => {
+            bail!(
+                "entry {id:?} waits for the ledger, and the offline counter has not accepted it; withdraw it, and use a new id"
+            )
         }
-        _ => reply.expired_lot.map_or(Ok(()), |lot| {
-            bail!("entry {id:?} was applied, but lot {lot} has expired since; reverse it instead of handing over")
-        }),
+        HandoverCode::Waiting if no_wait => Ok(()),
+        HandoverCode::Waiting => bail!(retry_hint),
+        HandoverCode::Rejected => bail!("entry rejected: {reason}"),
+        HandoverCode::Unknown => bail!("entry {id:?} is not confirmed: {reason}"),
+        _ => bail!("do not act on entry {id:?}: {reason}"),
     }
 }
 

@@ -18,14 +18,12 @@ pub struct OfflinePreview {
     next_number: u16,
     /// The queued issues that wait for a commit and are not withdrawn.
     waiting_scans: Vec<WaitingScan>,
-    withdrawn_tickets: Vec<u64>,
     /// The cards that queued splits and merges take persons from.
     source_cards: Vec<crate::CardNumber>,
 }
 
 struct WaitingScan {
-    ticket: u64,
-    /// Its sequence number if only the clients' entries commit before it.
+    /// Its sequence number if the queue commits next.
     sequence: u64,
     card: crate::CardNumber,
 }
@@ -39,14 +37,13 @@ pub enum OfflineRefusal {
     )]
     UnsupportedEntry,
     /// A scan of the household may still commit.
-    #[error("an earlier scan of card {0} still waits for the ledger; mark it as given or withdraw it")]
+    #[error(
+        "an earlier scan of card {0} still waits for the ledger; mark it as given or withdraw it, on its device or under Entries"
+    )]
     WaitingScan(Card),
     /// The household may not be what the queue makes of it.
     #[error("a change of the household of card {0} has not committed; it can collect once it has")]
     PendingChange(Card),
-    /// The target of a withdrawal is no such scan.
-    #[error("target_id must name a household's issue that still waits for the ledger and is not withdrawn")]
-    NoWaitingScan,
     /// The entry would move other lots than its `expected_lots`.
     #[error("{0}")]
     UnexpectedLots(String),
@@ -80,7 +77,6 @@ impl OfflinePreview {
             queue,
             next_number: 0,
             waiting_scans: Vec::new(),
-            withdrawn_tickets: Vec::new(),
             source_cards: Vec::new(),
         }
     }
@@ -102,41 +98,35 @@ impl OfflinePreview {
 
     /// Appends `entry`.
     pub fn push_entry(&mut self, entry: EncodedEntry, acceptance: Acceptance) {
-        let (sequence, tag) = (self.queue.get_next_client_sequence(), entry.get_offline_tag());
+        let sequence = self.committed_ledger.get_next_sequence(self.queue.depot) + self.count_entries() as u64;
+        let tag = entry.get_offline_tag();
         if let Some(tag) = tag.filter(|tag| u64::from(tag.base_height) == self.committed_ledger.height()) {
             self.next_number = self.next_number.max(tag.number.saturating_add(1));
         }
-        match (entry.decode(), tag.map(|tag| tag.withdrawal)) {
-            (Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), .. }), _) if entry.is_scan() => {
-                self.waiting_scans.push(WaitingScan { ticket: acceptance.ticket, sequence, card });
+        match entry.decode() {
+            Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), .. }) if entry.is_scan() => {
+                self.waiting_scans.push(WaitingScan { sequence, card });
             }
-            // Generated entries may have committed since the withdrawal, and have then raised the scan's number.
-            (Entry::Reverse(Reverse { sequence, .. }), Some(Some(withdrawal))) => {
-                let sequence = self.committed_ledger.create_executor().shift_withdrawn_sequence(
-                    self.queue.depot,
-                    sequence,
-                    withdrawal,
-                );
-                let scans =
-                    self.waiting_scans.extract_if(.., |scan| (scan.sequence, scan.card) == (sequence, withdrawal.card));
-                self.withdrawn_tickets.extend(scans.map(|scan| scan.ticket));
-            }
-            (Entry::Household(change), _) => self.source_cards.extend(change.get_source()),
+            Entry::Reverse(Reverse { sequence, .. }) => self.waiting_scans.retain(|scan| scan.sequence != sequence),
+            Entry::Household(change) => self.source_cards.extend(change.get_source()),
             _ => {}
         }
         self.queue.push_entry(entry, acceptance);
     }
 
-    /// Returns the reversal of the waiting issue with `ticket`.
-    pub fn prepare_withdrawal(&self, ticket: u64) -> OfflineVerdict {
-        let scan = self.waiting_scans.iter().find(|scan| scan.ticket == ticket).ok_or(OfflineRefusal::NoWaitingScan)?;
-        let queue_index = scan.sequence - self.committed_ledger.get_next_sequence(self.queue.depot);
-        let queue_index = queue_index.try_into().map_err(|_| OfflineRefusal::NoWaitingScan)?;
-        let tag = OfflineTag { withdrawal: Some(Withdrawal { queue_index, card: scan.card }), ..self.create_tag() };
+    /// Returns the offline withdrawal of the household's issue with `ticket`, if that is queued.
+    pub fn prepare_withdrawal(&self, ticket: u64) -> Option<EncodedEntry> {
+        let mut client_entries = self.queue.entries.iter().filter(|entry| !entry.is_system()).zip(0..=u16::MAX);
+        let (scan, queue_index) = client_entries.find(|(it, _)| it.acceptance.is_some_and(|it| it.ticket == ticket))?;
+        let Entry::Issue(Issue { beneficiary: Beneficiary::Household(card), .. }) = scan.entry.as_ref()?.decode()
+        else {
+            return None;
+        };
+        let tag = OfflineTag { withdrawal: Some(Withdrawal { queue_index, card }), ..self.create_tag() };
         // The goods never left, so every count has included them.
         let facts = Facts { answers: Answers::All(true), offline_tag: Some(tag), ..Facts::default() };
-        let entry = Entry::Reverse(Reverse { sequence: scan.sequence, reason: None, ignores_later_counts: false });
-        Ok(entry.encode_with_facts(&facts).expect("a withdrawal is valid"))
+        let sequence = self.committed_ledger.get_next_sequence(self.queue.depot) + u64::from(queue_index);
+        Some(crate::withdrawal_entry::encode_withdrawal(sequence, &facts))
     }
 
     /// Returns the entry for the new offline `request`, which is dated and names the lots that leave.
@@ -207,11 +197,6 @@ impl OfflinePreview {
         let number = ledger.find_household_number(card, None);
         let is_waiting = |scan: &WaitingScan| ledger.find_household_number(ledger.get_card(scan.card), None) == number;
         if self.waiting_scans.iter().any(is_waiting) { Err(OfflineRefusal::WaitingScan(card)) } else { Ok(()) }
-    }
-
-    /// Returns whether a later entry of the queue withdraws the issue with `ticket`.
-    pub fn is_withdrawn(&self, ticket: u64) -> bool {
-        self.withdrawn_tickets.contains(&ticket)
     }
 
     /// Accepts only a home household that no queued entry and no scheduled operation changes.

@@ -7,7 +7,7 @@ use slotledger_crypto::NodeIndex;
 use crate::{
     Batch, Beneficiary, Block, Convoy, CorrectExpiry, Date, EncodedEntry, Entry, Issue, ItemIndex, Ledger, Line,
     LotCode, Proposal, Receive, Transfer,
-    state::{AppliedProposal, ExpiryLog, Handover, Parcel, ScheduledProposal, Stock, UndoRecord, Waybill},
+    state::{AppliedProposal, ExpiryLog, Parcel, ScheduledProposal, Stock, UndoRecord, Waybill},
 };
 
 impl Ledger {
@@ -67,16 +67,10 @@ impl Ledger {
         }
     }
 
-    fn get_issue(&self, depot: NodeIndex, sequence: u64) -> Option<Handover> {
-        self.state
-            .get((depot, sequence))
-            .filter(|record| !matches!(record, UndoRecord::LateIssue(_) | UndoRecord::OfflineIssue(_)))?
-            .into_handover()
-    }
-
     /// Returns a lot that `depot`'s issue `sequence` took and that has expired by `date`, while that entry can be reversed.
     pub fn find_expired_lot(&self, depot: NodeIndex, sequence: u64, date: Date) -> Option<LotCode> {
-        let mut lines = self.get_issue(depot, sequence)?.lines;
+        let record = self.state.get((depot, sequence)).filter(|record| !matches!(record, UndoRecord::LateIssue(_)))?;
+        let mut lines = record.into_handover()?.lines;
         lines.retain(|line| line.parcels.iter().any(|parcel| parcel.lot.is_some()));
         if !lines.is_empty()
             && let Some(log) = self.state.get::<ExpiryLog>(depot)

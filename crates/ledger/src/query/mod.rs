@@ -5,6 +5,7 @@ mod dates;
 mod depots;
 mod entitlements;
 mod expected_lots;
+mod handovers;
 mod households;
 mod messages;
 mod offline;
@@ -23,6 +24,7 @@ pub use self::{
     depots::{DepotStatus, DepotView, FlagView},
     entitlements::{Entitlement, Entitlements},
     expected_lots::UnexpectedExpiry,
+    handovers::{IssuedGoods, LotBlock},
     households::{AllowanceView, CardStatus, HouseholdView},
     messages::MessageView,
     offline::OfflinePolicy,

@@ -235,9 +235,12 @@ pub struct EntryRequest {
     /// Sends the entry to the offline counter, which answers without a commit.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_offline: bool,
-    /// The `id` of the pending issue that an offline `reverse` withdraws.
+    /// The `id` of the household's issue that a `reverse` withdraws.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_id: Option<String>,
+    /// What the node has added to an offline withdrawal, like `offline_tag`. It may differ from the number of the scan.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predicted_sequence: Option<u64>,
     /// What the node has added to an offline entry. A client sends it only to repeat that entry after a lost disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -283,6 +286,7 @@ impl EntryRequest {
             counted_on: None,
             is_offline: false,
             target_id: None,
+            predicted_sequence: None,
             offline_tag: None,
         }
     }

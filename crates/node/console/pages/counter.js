@@ -78,7 +78,8 @@ async function reportWrongCard(context, id) {
     }
   }
   const { state, submission } = findEntry() ?? {};
-  if (state === "applied" && submission) openFlagDialog(context, submission);
+  if (submission?.outcome === "applied" && ["applied", "booked"].includes(state ?? ""))
+    openFlagDialog(context, submission);
   else await queue.updateEntry(id, () => ({ needsFlag: true }));
 }
 
@@ -159,8 +160,9 @@ export function createCounterPage(context) {
     }
     const verdict = getVerdict(context, entry);
     const isNewBasket = entry.basketText !== JSON.stringify(loadBasket(context));
-    if (entry.needsFlag || queue.isBeingWithdrawn(entry)) return [];
+    if (queue.isBeingWithdrawn(entry) || (request.replaces_id && !entry.submission)) return [];
     const actions = listWaitingScanActions(context, entry);
+    if (entry.needsFlag) return actions;
     const isWaitingScan = actions.length > 0;
     const missingLines = verdict.signal === "check" ? listMissingLines(entry) : [];
     if (missingLines.length > 0) {
@@ -181,11 +183,17 @@ export function createCounterPage(context) {
     ) {
       actions.push([isNewBasket ? "Issue the new basket" : "Issue again", () => issueAgain(card, replacedId)]);
     }
-    if (isWaitingScan || (entry.offlineEntry && state !== "rejected")) return actions;
-    if (isFinal(entry) ? ["go", "check"].includes(verdict.signal) : !isRemovable(entry)) {
+    if (isWaitingScan) return actions;
+    if (isFinal(entry) ? ["go", "offline", "check"].includes(verdict.signal) : !isRemovable(entry)) {
       actions.push(["Wrong card", () => reportWrongCard(context, replacedId)]);
     }
-    if (context.catalog.late_issues && entry.wasDelayed && !entry.isGivenOnPaper && !entry.isAdopted) {
+    if (
+      context.catalog.late_issues &&
+      entry.wasDelayed &&
+      !entry.isGivenOnPaper &&
+      !entry.isAdopted &&
+      !entry.offlineEntry
+    ) {
       actions.push(["Given on paper", () => queue.updateEntry(replacedId, () => ({ isGivenOnPaper: true }))]);
     }
     if (UNREGISTERED_CARD_REASON.test(entry.reason ?? "") && context.hasRole("supervisor")) {
@@ -195,7 +203,7 @@ export function createCounterPage(context) {
     }
     if (
       (entry.isGivenOnPaper || entry.isAlreadyGiven) &&
-      ["rejected", "refused"].includes(state) &&
+      ["rejected", "refused", "unknown"].includes(state) &&
       context.hasRole("supervisor")
     ) {
       actions.push(["Book it", () => openPaperIssueDialog(context, entry)]);
@@ -255,6 +263,8 @@ export function createCounterPage(context) {
   function handleKey(event) {
     if (event.key !== "F2" || event.repeat || document.querySelector("dialog[open]")) return;
     const [entry] = selectEntries();
+    // Only this card may know of such a handover.
+    if (entry?.isGivenOnPaper && getVerdict(context, entry).signal === "stop") return;
     if (entry && (isFinal(entry) || isKept(entry)) && getVerdict(context, entry).signal !== "wait") {
       runCardAction(() => queue.removeEntry(entry.id), event);
     }

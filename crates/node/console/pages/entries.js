@@ -6,6 +6,7 @@ import {
   createButton,
   createElement,
   createField,
+  createHint,
   createNote,
   createPanel,
   createSelect,
@@ -16,6 +17,7 @@ import { fetchEntryPage } from "../entry-search.js";
 import { describeDetails, describeExcess, describeGoods, describeResult, describeSubject } from "../entry-text.js";
 import { getSubmissionState, isIssue } from "../entry.js";
 import { formatDate, formatIdentifier, formatTime, getItemName } from "../format.js";
+import { openDialog } from "../forms.js";
 import { InputError, createLedgerPage } from "../ledger-page.js";
 import { createScannableInput } from "../scanner.js";
 
@@ -43,7 +45,7 @@ const KINDS = [
   "message",
   "hold_lot",
 ];
-const IRREVERSIBLE_KINDS = ["reverse", "admin", "message"];
+const IRREVERSIBLE_KINDS = ["reverse", "flag", "admin", "message"];
 const STATE_BADGES = /** @type {const} */ ({
   pending: ["wait", "Waiting"],
   applied: ["go", "Recorded"],
@@ -53,6 +55,14 @@ const STATE_BADGES = /** @type {const} */ ({
   rejected: ["stop", "Refused"],
   unknown: ["stop", "Unknown"],
 });
+/** @type {Record<string, readonly ["wait" | "stop" | "neutral", string] | undefined>} By the code of the node's verdict. */
+const HANDOVER_BADGES = {
+  hand_over_offline: ["wait", "Handed over offline"],
+  stored_offline: ["wait", "Stored offline"],
+  already_given: ["wait", "Given on paper"],
+  withdrawn: ["stop", "Withdrawn"],
+  served_offline: ["neutral", "Served offline instead"],
+};
 
 /**
  * @param {Catalog} catalog
@@ -136,6 +146,35 @@ function createFlagColumns(context, searchTarget) {
 
 /**
  * @param {Context} context
+ * @param {Submission} row A pending entry, perhaps of a device that is flat or absent.
+ * @returns {HTMLElement[]} The decisions about it that the user may make, if it is a household's issue.
+ */
+function listScanButtons({ api, queue, hasRole }, { id, entry, handover, decision }) {
+  const isScan = ["issue", "basket"].includes(entry.kind) && entry.household !== undefined;
+  if (!isScan || !(entry.is_offline || isIssue(entry)) || decision?.withdrawal_id) return [];
+  const isWaiting = handover?.code === "waiting";
+  const markAsGiven = () =>
+    openDialog({
+      title: `Were the goods of card ${entry.household} given on paper?`,
+      children: [],
+      submitLabel: "Yes, they were given",
+      submit: () => api.markAsGiven(id),
+    });
+  const withdraw = () =>
+    openDialog({
+      title: `Withdraw the scan of card ${entry.household}?`,
+      children: [createHint("Do this only if its goods have not left.")],
+      submitLabel: "Withdraw the scan",
+      submit: () => queue.addWithdrawal(id),
+    });
+  return [
+    isWaiting && hasRole("clerk") && createButton("Given on paper", markAsGiven),
+    hasRole(isWaiting ? "clerk" : "supervisor") && createButton("Withdraw", withdraw),
+  ].filter((button) => button !== false);
+}
+
+/**
+ * @param {Context} context
  * @returns {Column<Submission>[]}
  */
 function createEntryColumns(context) {
@@ -146,12 +185,15 @@ function createEntryColumns(context) {
     const state = getSubmissionState(row);
     const excess = state === "applied" && describeExcess(catalog, row);
     const isDismissed = state === "reversed" && row.entry.kind === "flag";
-    const [className, label] = STATE_BADGES[excess ? "excessive" : isDismissed ? "dismissed" : state];
+    const [className, label] =
+      (state === "pending" && HANDOVER_BADGES[row.handover?.code ?? ""]) ||
+      STATE_BADGES[excess ? "excessive" : isDismissed ? "dismissed" : state];
     return [createBadge(className, label), createNote(excess ? `${excess}.` : describeResult(row))];
   }
 
   /** @param {Submission} row */
   function renderAction(row) {
+    if (row.status === "pending") return listScanButtons(context, row);
     if (getSubmissionState(row) !== "applied" || IRREVERSIBLE_KINDS.includes(row.entry.kind)) return null;
     if (hasRole("supervisor")) return createButton("Reverse", () => openReverseDialog(context, row));
     return hasRole("clerk") && isIssue(row.entry) && createButton("Flag", () => openFlagDialog(context, row));

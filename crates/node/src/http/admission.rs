@@ -33,12 +33,16 @@ pub(super) struct DraftFields {
     /// An answer to the question `repetition`, copied from its `fields`. It is not part of the entry's content.
     #[schema(inline)]
     distinct_from: Option<DistinctFrom>,
+    /// The id of a scan of the same household that this late issue or offline issue replaces. The node records the entry
+    /// together with that scan's withdrawal. It is not part of the entry's content.
+    replaces_id: Option<String>,
 }
 
 /// Parses the fields that submissions and predictions share.
 pub(super) fn parse_draft(shared: &Shared, mut body: JsonObject, principal: &Principal) -> Result<Draft, Problem> {
-    let DraftFields { current_date, counted_ids, repetition_check, distinct_from } =
-        body.split_fields(&["current_date", "counted_ids", "repetition_check", "distinct_from"]).parse_fields()?;
+    let DraftFields { current_date, counted_ids, repetition_check, distinct_from, replaces_id } = body
+        .split_fields(&["current_date", "counted_ids", "repetition_check", "distinct_from", "replaces_id"])
+        .parse_fields()?;
     let (distinct_from, running_time) = (distinct_from.unwrap_or_default(), shared.running_clock.read_time());
     let repetition = repetition_check.map(|check| RepetitionDraft { check, distinct_from, running_time });
     let counted_ids = counted_ids.unwrap_or_default();
@@ -50,6 +54,7 @@ pub(super) fn parse_draft(shared: &Shared, mut body: JsonObject, principal: &Pri
         current_date,
         counted_ids,
         repetition,
+        replaces_id,
         ..Draft::new(body.parse_fields()?, principal.name.clone(), principal.role)
     })
 }

@@ -44,7 +44,7 @@ pub(super) async fn get_block(
         index,
         depot,
         encoded: entry.clone(),
-        entry: ledger.describe_entry(entry),
+        entry: ledger.describe_executed_entry(entry, stored.get_movements(index)),
         verdict: Verdict::new(stored.get_outcome(index), ledger.catalog()),
         depot_name: ledger.catalog().get_depot_name(depot),
         submitted_by: ledger.get_submitter(depot, entry),

@@ -9,9 +9,9 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::json;
 use slotledger_core_api::SubmissionNumber;
-use slotledger_http_api::{EntryReply, EntryStatus, Verdict};
+use slotledger_http_api::{EntryReply, EntryStatus, Handover, HandoverCode, Role, Verdict};
 use slotledger_ledger::EntryRequest;
-use slotledger_replica::{Admitted, Attempt, Draft, StaleReason, Store, Submission, View};
+use slotledger_replica::{Admitted, Attempt, Draft, LOST_OUTCOME_REASON, StaleReason, Store, Submission, View};
 use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
@@ -138,9 +138,13 @@ pub(super) async fn submit_entry(
             Admitted::Unknown(reason) => {
                 let reading = ReadSnapshot::from(&*shared.view.borrow());
                 let reply = create_reply(attempt.id, attempt.draft.request, principal.name, &reading);
+                let handover = Handover::new(HandoverCode::Unknown, reason.as_deref().unwrap_or(LOST_OUTCOME_REASON));
                 let (verdict, submitted_unix_ms) =
                     (Verdict { reason, ..Verdict::default() }, get_unix_time().as_millis() as u64);
-                break (reading, EntryReply { status: EntryStatus::Unknown, verdict, submitted_unix_ms, ..reply });
+                break (
+                    reading,
+                    EntryReply { status: EntryStatus::Unknown, handover, verdict, submitted_unix_ms, ..reply },
+                );
             }
             Admitted::Deferred => tokio::task::yield_now().await,
         }
@@ -150,13 +154,15 @@ pub(super) async fn submit_entry(
 }
 
 fn admit_request(shared: &Shared, view: &View, reader: &Reader, attempt: &Attempt) -> Result<Admitted, QueryError> {
-    let submit = |submission: Submission| {
-        let ticket = submission.ticket;
-        shared.driver.submit(submission)?;
-        shared.clock_steps.lock().record_submission(ticket, read_clock_offset_ms());
+    let submit = |submissions: &mut Vec<Submission>| {
+        let tickets = Vec::from_iter(submissions.iter().map(|submission| submission.ticket));
+        shared.driver.submit_together(submissions)?;
+        for ticket in tickets {
+            shared.clock_steps.lock().record_submission(ticket, read_clock_offset_ms());
+        }
         Ok(())
     };
-    let result = shared.replica.lock().admit_request(view, reader, attempt, shared.read_clock(), submit);
+    let result = shared.replica.lock().admit_submissions(view, reader, attempt, shared.read_clock(), submit);
     result.map_err(|error| convert_error(shared, view, reader, error))
 }
 
@@ -172,6 +178,34 @@ pub(super) async fn get_submission(
     _: Readable,
 ) -> Result<impl IntoResponse, Problem> {
     let (reading, reply) = wait_for_commit(&shared, &id, wait.get_deadline()?).await?;
+    Ok((reading.get_height_header(), Json(reply)))
+}
+
+/// State that the goods of a scan were given on paper
+///
+/// The scan still books them, and nobody is told to hand them over. A repeat changes nothing.
+#[utoipa::path(put, path = "/v1/entries/{id}/given", params(("id" = String, Path, example = "till-2-0041")), responses(
+    (status = 200, description = "The scan, with its `decision`", body = EntryReply),
+    (status = 403, description = "The token is an auditor's"),
+    (status = 422, description = "The id names no issue to a household, or that was withdrawn or served offline"),
+    (status = 504, description = "The node's disk does not answer; repeat the request"),
+))]
+pub(super) async fn mark_as_given(
+    State(shared): SharedState,
+    Extension(principal): Extension<Principal>,
+    PathParameter(id): PathParameter<String>,
+) -> Result<impl IntoResponse, Problem> {
+    if principal.role < Role::Clerk {
+        return Err(Problem::new(StatusCode::FORBIDDEN, "marking a scan requires a clerk or supervisor token"));
+    }
+    let ticket = query_snapshot(&shared, |view, reader| {
+        let (clock, submit) = (shared.read_clock(), |submission| shared.driver.submit(submission));
+        let result = shared.replica.lock().mark_as_given(view, reader, (&id, &principal.name), clock, submit);
+        result.map_err(|error| convert_error(&shared, view, reader, error))
+    })
+    .await?;
+    wait_for_sync(&shared, ticket).await.map_err(Problem::into_unconfirmed)?;
+    let (reading, reply) = wait_for_commit(&shared, &id, Instant::now()).await?;
     Ok((reading.get_height_header(), Json(reply)))
 }
 

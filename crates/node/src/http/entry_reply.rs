@@ -1,11 +1,13 @@
 //! Describes a submission, with what it did and what reversed it.
 
 use slotledger_crypto::NodeIndex;
-use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, OfflineOutcome, ReversedBy, Verdict};
-use slotledger_ledger::{
-    DepotStatus, EncodedEntry, Entry, EntryKind, EntryRequest, Ledger, Movement, MovementKind, Rejection, Reverse,
+use slotledger_http_api::{
+    EntryMovement, EntryReply, EntryStatus, Handover, HandoverCode, OfflineOutcome, ReversedBy, Verdict,
 };
-use slotledger_replica::{Submission, SubmissionState};
+use slotledger_ledger::{
+    DepotStatus, EncodedEntry, EntryKind, EntryRequest, Ledger, Movement, MovementKind, Rejection,
+};
+use slotledger_replica::{JudgedEntry, Submission, SubmissionState, decide_handover};
 
 use super::reading::ReadSnapshot;
 use crate::storage::{Reader, StorageError, SubmissionFilter};
@@ -36,6 +38,8 @@ pub(super) fn create_reply(
         id,
         source: None,
         status: EntryStatus::Pending,
+        handover: Handover::default(),
+        decision: None,
         offline_outcome: None,
         is_provisional: false,
         equal_sequences: Vec::new(),
@@ -67,33 +71,29 @@ pub(super) fn describe_submission(
     reading: &ReadSnapshot,
 ) -> Result<EntryReply, StorageError> {
     let ledger = &reading.ledger;
-    let entry = ledger.describe_entry(&submission.entry);
     let effects = reader.get_effects(&submission)?;
+    let movements = effects.as_ref().map_or(&[][..], |effects| &effects.movements);
+    let entry = submission.describe_entry(ledger, movements);
     let submitted_by = match submission.id {
-        Some(_) => submission.submitted_by,
+        Some(_) => submission.submitted_by.clone(),
         None => ledger.get_submitter(depot, &submission.entry).unwrap_or_default(),
     };
     let mut reply = EntryReply {
-        source: submission.source,
+        source: submission.source.clone(),
         accepted_sequence: submission.context.accepted_at.map(|accepted_at| accepted_at.sequence),
         ticket: submission.ticket,
         submitted_unix_ms: submission.submitted_unix_ms,
-        ..create_reply(submission.id.unwrap_or_default(), entry, submitted_by, reading)
+        ..create_reply(submission.id.clone().unwrap_or_default(), entry, submitted_by, reading)
     };
-    match submission.state {
+    match &submission.state {
         SubmissionState::Committed(position, outcome) => {
-            (reply.status, reply.verdict) = (EntryStatus::Committed, Verdict::new(&outcome, ledger.catalog()));
+            (reply.status, reply.verdict) = (EntryStatus::Committed, Verdict::new(outcome, ledger.catalog()));
             (reply.height, reply.index) = (Some(position.height), Some(position.index as u64));
             reply.sequence = Some(position.sequence);
-            if let Some(effects) = effects {
-                if let Entry::Reverse(Reverse { sequence, .. }) =
-                    submission.entry.decode().resolve_target(&effects.movements)
-                {
-                    reply.entry.target_sequence = Some(sequence);
-                }
+            if let Some(effects) = &effects {
                 reply.verdict = reply.verdict.with_movements(&effects.movements, ledger.catalog());
                 (reply.date, reply.movements) =
-                    (Some(effects.date), Some(describe_movements(effects.movements, ledger)));
+                    (Some(effects.date), Some(describe_movements(movements.to_vec(), ledger)));
             }
             reply.expired_lot = ledger.find_expired_lot(depot, position.sequence, reading.date);
             reply.reversed_by = find_reversal(reader, ledger, depot, position.sequence)?;
@@ -120,10 +120,27 @@ pub(super) fn describe_submission(
             }
         }
     }
+    let judged_entry = JudgedEntry {
+        ledger,
+        depot,
+        date: reading.date,
+        submission: Some(&submission),
+        sequence: reply.sequence,
+        movements,
+        is_undone: reply.reversed_by.is_some(),
+        is_stale: reply.stale,
+        eviction_reason: find_eviction_reason(reading, depot),
+    };
+    (reply.handover, reply.decision) = decide_handover(&judged_entry, reader)?;
+    // A program that does not read `handover` must not hand over a withdrawn scan either.
+    let is_withdrawn = reply.handover.code == HandoverCode::Withdrawn
+        || reply.decision.as_ref().is_some_and(|decision| decision.withdrawal_id.is_some());
+    reply.stale |= is_withdrawn && reply.is_applied() && reply.reversed_by.is_none();
     if reply.entry.is_offline {
-        let is_issue = matches!(reply.entry.kind, EntryKind::Issue | EntryKind::Basket);
         reply.offline_outcome = match reply.status {
-            EntryStatus::Pending => Some(if is_issue { OfflineOutcome::HandOver } else { OfflineOutcome::Stored }),
+            EntryStatus::Pending => {
+                Some(if reply.handover.is_allowed { OfflineOutcome::HandOver } else { OfflineOutcome::Stored })
+            }
             _ if reply.verdict.rejection_code.as_deref() == Some(Rejection::NothingToWithdraw.code()) => None,
             _ if reply.is_applied() || ledger.is_offline_entry_booked(depot, &submission.entry) => {
                 Some(OfflineOutcome::Booked)

@@ -9,6 +9,7 @@ mod date;
 mod entries;
 mod entry_reply;
 mod extract;
+mod handovers;
 mod ledger;
 mod movements;
 mod node;
@@ -69,6 +70,8 @@ fn create_router(shared: Arc<Shared>) -> Router {
     let (router, description) = OpenApiRouter::new()
         .routes(routes!(entries::submit_entry, search::list_submissions))
         .routes(routes!(entries::get_submission))
+        .routes(routes!(entries::mark_as_given))
+        .routes(routes!(handovers::list_handovers))
         .routes(routes!(predictions::predict_outcome))
         .routes(routes!(predictions::predict_series))
         .routes(routes!(notes::append_note, notes::list_notes))

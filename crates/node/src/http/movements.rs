@@ -162,7 +162,7 @@ fn iter_movements(stored: &StoredBlock, ledger: &Ledger) -> impl Iterator<Item =
         let movements = effects.movements.iter().filter(|movement| !movement.kind.is_marker());
         movements.map(move |movement| {
             let (entry_depot, sequence, entry) = entries[movement.entry_index];
-            let request = ledger.describe_entry(entry);
+            let request = ledger.describe_executed_entry(entry, stored.get_movements(movement.entry_index));
             FeedMovement {
                 height: block.height,
                 index: movement.entry_index,

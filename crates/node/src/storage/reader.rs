@@ -20,6 +20,7 @@ use super::gaps::select_gaps;
 use super::index::candidates;
 use super::index::effects::{self, Effects, Reversal};
 use super::index::history;
+use super::index::keys::{get_decision_key, get_objection_key};
 use super::index::search::{self, SubmissionFilter};
 use super::index::updates::HAS_CHANGED_SPELLINGS;
 use super::rows::{
@@ -194,6 +195,13 @@ impl Reader {
         })
     }
 
+    /// Returns the submissions with the search `key`, in ticket order. Unlike a search, it includes those without an id.
+    fn list_keyed_submissions(&self, key: i64) -> Result<Vec<Submission>, StorageError> {
+        let _snapshot = self.start_snapshot()?;
+        let tickets = self.query_twice("SELECT ticket FROM {search_keys} WHERE key = ?1 ORDER BY ticket", [key])?;
+        tickets.into_iter().map(|ticket| self.get_indexed_submission(ticket, |_| true)).collect()
+    }
+
     fn query_value<T: rusqlite::types::FromSql>(
         &self,
         query: &str,
@@ -247,6 +255,23 @@ impl Store for Reader {
         let _snapshot = self.start_snapshot()?;
         let ticket = self.query_twice("SELECT ticket FROM {ids} WHERE id = ?1", [id])?.pop();
         ticket.map(|ticket| self.get_indexed_submission(ticket, |found| found.id.as_deref() == Some(id))).transpose()
+    }
+
+    fn has_submission(&self, sequence: u64) -> Result<bool, StorageError> {
+        let tickets = self.query_twice("SELECT ticket FROM {effects} WHERE sequence = ?1", [sequence])?;
+        Ok(tickets.iter().any(|&ticket| ticket != effects::UNMATCHED_TICKET))
+    }
+
+    fn list_decisions(&self, target_id: &str) -> Result<Vec<Submission>, StorageError> {
+        let mut submissions = self.list_keyed_submissions(get_decision_key(target_id))?;
+        submissions.retain(|it| it.decision.as_ref().is_some_and(|decision| decision.target_id == target_id));
+        Ok(submissions)
+    }
+
+    fn list_pending_objections(&self, sequence: u64) -> Result<Vec<EncodedEntry>, StorageError> {
+        let mut submissions = self.list_keyed_submissions(get_objection_key(sequence))?;
+        submissions.retain(|it| it.state == SubmissionState::Pending && it.get_objected_sequence() == Some(sequence));
+        Ok(submissions.into_iter().map(|submission| submission.entry).collect())
     }
 
     fn find_commit_height(&self, sequence: u64) -> Result<Option<u64>, StorageError> {

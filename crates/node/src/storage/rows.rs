@@ -13,12 +13,18 @@ use super::error::StorageFault;
 /// Precedes a submission's context. No source starts with it, since it is not valid in UTF-8.
 const CONTEXT_MARKER: u8 = 0xff;
 
-/// The request's hash, the context and the source, if there are any, follow the other fields.
+/// Precedes a submission's decision. It is not valid in UTF-8 either.
+const DECISION_MARKER: u8 = 0xfe;
+
+/// The request's hash, the context, the decision and the source, if there are any, follow the other fields.
 pub(super) fn encode_submission(submission: &Submission) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(submission).expect("a submission is serializable");
     bytes.extend(submission.request_hash.iter().flatten());
     if submission.request_hash.is_some() && submission.context != SubmissionContext::default() {
         bytes = postcard::to_extend(&(CONTEXT_MARKER, submission.context), bytes).expect("a context is serializable");
+    }
+    if let Some(decision) = submission.decision.as_ref().filter(|_| submission.request_hash.is_some()) {
+        bytes = postcard::to_extend(&(DECISION_MARKER, decision), bytes).expect("a decision is serializable");
     }
     bytes.extend(submission.source.iter().flat_map(|source| source.bytes()));
     append_checksum(&get_submission_key(submission.ticket, &submission.id), bytes)
@@ -33,13 +39,18 @@ pub(super) fn decode_submission(
         .and_then(|bytes| postcard::take_from_bytes(bytes).ok())
         .ok_or_else(|| StorageFault::Corrupt("a row of submissions fails its checksum".into()))?;
     let (request_hash, rest) = rest.split_first_chunk().map_or((None, &[][..]), |(hash, rest)| (Some(*hash), rest));
-    let (context, source) = match rest {
+    let (context, rest) = match rest {
         [CONTEXT_MARKER, rest @ ..] => postcard::take_from_bytes(rest)
             .map_err(|_| StorageFault::Corrupt(format!("submission {ticket} has an invalid context")))?,
         _ => (SubmissionContext::default(), rest),
     };
+    let (decision, source) = match rest {
+        [DECISION_MARKER, rest @ ..] => (postcard::take_from_bytes(rest).map(|(it, rest)| (Some(it), rest)))
+            .map_err(|_| StorageFault::Corrupt(format!("submission {ticket} has an invalid decision")))?,
+        _ => (None, rest),
+    };
     let source = (!source.is_empty()).then(|| String::from_utf8_lossy(source).into());
-    Ok(Submission { ticket, id, request_hash, source, context, ..submission })
+    Ok(Submission { ticket, id, request_hash, source, context, decision, ..submission })
 }
 
 pub(super) fn select_submissions(
@@ -87,6 +98,13 @@ impl StoredBlock {
     pub fn get_outcome(&self, entry_index: usize) -> &Outcome {
         let position = self.rejections.binary_search_by_key(&entry_index, |(index, _)| *index);
         position.map_or(&Outcome::Applied, |position| &self.rejections[position].1)
+    }
+
+    /// Returns the movements of the entry at `entry_index`, as far as they are stored.
+    pub fn get_movements(&self, entry_index: usize) -> &[Movement] {
+        let movements = self.effects.as_ref().map_or(&[][..], |effects| &effects.movements);
+        let movements = &movements[movements.partition_point(|it| it.entry_index < entry_index)..];
+        &movements[..movements.partition_point(|it| it.entry_index == entry_index)]
     }
 
     pub(super) fn encode_row(commit: &Commit) -> Vec<u8> {

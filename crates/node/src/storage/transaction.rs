@@ -36,13 +36,19 @@ impl Transaction for SqlTransaction<'_> {
         updates::index_submission(self.0, submission)
     }
 
-    fn resolve_submission(&mut self, ticket: SubmissionNumber, state: SubmissionState) -> Result<(), StorageFault> {
+    fn resolve_submission(
+        &mut self,
+        ticket: SubmissionNumber,
+        state: SubmissionState,
+        committed_entry: Option<&EncodedEntry>,
+    ) -> Result<(), StorageFault> {
         let mut submission = select_submissions(self.0, "ticket = ?1", [ticket])?
             .pop()
             .filter(|submission| matches!(submission.state, SubmissionState::Pending))
             .ok_or_else(|| StorageFault::Corrupt(format!("submission {ticket} is not pending")))?;
         submission.context.commit_running_time_ms.get_or_insert(select_running_time(self.0)?);
-        let row = (ticket, encode_submission(&Submission { state, ..submission }));
+        let entry = committed_entry.unwrap_or(&submission.entry).clone();
+        let row = (ticket, encode_submission(&Submission { state, entry, ..submission }));
         self.execute_statement("UPDATE submissions SET is_pending = 0, data = ?2 WHERE ticket = ?1", row)
     }
 

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rusqlite::Connection;
+use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Committee, Ledger};
 use slotledger_replica::WriteBatch;
 
@@ -135,10 +136,11 @@ impl Writer {
     }
 
     /// Completes the search index of submissions that were stored before the entries that they name.
-    pub(super) fn index_targets(&mut self) -> Result<(), StorageError> {
+    pub(super) fn index_targets(&mut self, ledger: &Ledger, depot: NodeIndex) -> Result<(), StorageError> {
         run_in_directory(&self.directory, || {
             let transaction = self.connection.transaction()?;
             updates::index_targets(&transaction)?;
+            super::migrations::link_pending_entries(&transaction, ledger, depot)?;
             transaction.commit()?;
             self.wal_stamp.record_write(&self.directory, WAL_FILE)
         })

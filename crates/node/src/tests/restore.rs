@@ -29,6 +29,7 @@ pub fn create_pending_submission(ticket: u64, id: &str, entry: &EncodedEntry) ->
         request_hash: None,
         source: None,
         context: Default::default(),
+        decision: None,
         entry: entry.clone(),
         submitted_by: "carl".into(),
         submitted_unix_ms: 1_800_000_000_000,

@@ -94,6 +94,7 @@ fn create_submission(ticket: u64, entry: &EncodedEntry, rng: &mut ChaCha8Rng) ->
         request_hash: Some([0; 16]),
         source: None,
         context: Default::default(),
+        decision: None,
         ticket,
         // As long as a UUID, and as badly ordered.
         id: Some(hex::encode(rng.random::<[u8; 18]>())),

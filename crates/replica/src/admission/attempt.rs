@@ -5,7 +5,7 @@ use slotledger_http_api::{DistinctFrom, RepetitionCheck, Role};
 use slotledger_ledger::{EntryRequest, Ledger, PastEntry, RequestTime};
 
 use crate::calendar::{DateAnswer, HostClock};
-use crate::records::RunningTime;
+use crate::records::{RunningTime, ScanDecision};
 use crate::refusal::Refusal;
 use crate::view::View;
 
@@ -26,6 +26,10 @@ pub struct Draft {
     pub counted_ids: Vec<String>,
     /// Present if the client asks for a comparison with earlier entries.
     pub repetition: Option<RepetitionDraft>,
+    /// The id of the scan that is withdrawn together with the submission of this entry.
+    pub replaces_id: Option<String>,
+    /// What a resent withdrawal decides. The replica derives it from the request.
+    pub decision: Option<ScanDecision>,
 }
 
 impl Draft {
@@ -39,6 +43,8 @@ impl Draft {
             current_date: None,
             counted_ids: Vec::new(),
             repetition: None,
+            replaces_id: None,
+            decision: None,
         }
     }
 

@@ -3,6 +3,7 @@
 //! Unlike a retry, such a repetition has an id of its own: a card is scanned on two phones, or two clerks book one truck.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use serde_json::json;
@@ -56,7 +57,8 @@ impl Replica {
         let &RepetitionDraft { check, ref distinct_from, running_time } = repetition;
         let is_downtime_overnight = self.is_downtime_overnight.or(repetition.get_downtime_answer());
         let mut queued = self.queue.list_queued_submissions(store)?;
-        queued.retain(|submission| !self.queue.is_withdrawn(submission));
+        let withdrawn_ids = BTreeSet::from_iter(queued.iter().filter_map(|it| Some(it.get_withdrawn_id()?.to_owned())));
+        queued.retain(|submission| !is_withdrawn(submission, &withdrawn_ids));
         let queued_requests = queued.iter().map(|submission| view.ledger.describe_entry(&submission.entry));
         let replacements = queued_requests.filter(|request| request.kind == EntryKind::ReplaceCard);
         let pending_replacements = replacements.filter_map(|it| it.household.zip(it.new_card)).collect();
@@ -65,6 +67,7 @@ impl Replica {
             calendar: &self.calendar,
             clock,
             queued: &queued,
+            withdrawn_ids: &withdrawn_ids,
             pending_replacements,
             check,
             distinct_from,
@@ -126,6 +129,8 @@ struct Comparison<'a> {
     clock: HostClock,
     /// The submissions that will execute before the request, in their order.
     queued: &'a [Submission],
+    /// The scans that they withdraw.
+    withdrawn_ids: &'a BTreeSet<String>,
     /// The old and the new card of each replacement among them.
     pending_replacements: Vec<(Card, Card)>,
     check: RepetitionCheck,
@@ -228,7 +233,8 @@ impl Comparison<'_> {
             if !may_match {
                 return ControlFlow::Break(());
             }
-            if outcome.is_applied() && !candidate.is_reversed && is_same_household(&candidate.submission) {
+            let is_undone = candidate.is_reversed || is_withdrawn(&candidate.submission, self.withdrawn_ids);
+            if outcome.is_applied() && !is_undone && is_same_household(&candidate.submission) {
                 candidates.push(candidate);
             }
             ControlFlow::Continue(())
@@ -409,7 +415,9 @@ impl Comparison<'_> {
             };
             let author = author.map(|name| format!(" by {name}")).unwrap_or_default();
             let date = earlier.get_stated_date().or(*date).map(|date| format!(", on {}", date.format_day_and_month()));
-            let number = submission.get_sequence().map_or("not confirmed yet".into(), |it| format!("entry {it}"));
+            let is_handed_over = earlier.is_issue() && earlier.request.is_offline;
+            let progress = if is_handed_over { "handed over offline" } else { "not confirmed yet" };
+            let number = submission.get_sequence().map_or(progress.into(), |it| format!("entry {it}"));
             format!("Already entered{author}: {}{} ({number}).", earlier.describe_content(), date.unwrap_or_default())
         };
         let listed = equal.into_iter().chain(other.iter().copied().take(MAX_LISTED_COUNT));
@@ -417,8 +425,27 @@ impl Comparison<'_> {
         if other.len() > MAX_LISTED_COUNT {
             sentences.push(format!("{} more entries have other quantities.", other.len() - MAX_LISTED_COUNT));
         }
-        create_question(event, sentences.join(" "), &distinct_from)
+        let replaced_id =
+            if let [(candidate, earlier)] = matches { find_replaced_id(event, candidate, earlier) } else { None };
+        sentences.extend(replaced_id.map(|_| format!("This row has {}.", event.describe_content())));
+        let mut question = create_question(event, sentences.join(" "), &distinct_from);
+        let create_answer = |id| Answer::new("Same handover: book this row instead", json!({"replaces_id": id}));
+        question.answers.splice(..0, replaced_id.map(create_answer));
+        question
     }
+}
+
+fn is_withdrawn(submission: &Submission, withdrawn_ids: &BTreeSet<String>) -> bool {
+    submission.id.as_ref().is_some_and(|id| withdrawn_ids.contains(id))
+}
+
+/// Returns the id of `scan` if `row` is the row of a tally sheet, unless that scan has booked its goods under its date.
+fn find_replaced_id<'a>(row: &Event, scan: &'a Candidate, scan_event: &Event) -> Option<&'a String> {
+    let is_booked = scan.date.is_some()
+        && scan_event.get_stated_date().or(scan.date) == row.get_stated_date()
+        && row.has_equal_quantities(scan_event);
+    let is_replaceable = row.request.kind == EntryKind::LateIssue && scan.submission.is_household_issue();
+    scan.submission.id.as_ref().filter(|_| is_replaceable && !is_booked)
 }
 
 fn get_window_ms(event: &Event) -> u64 {

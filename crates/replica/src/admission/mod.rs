@@ -6,6 +6,7 @@
 mod attempt;
 mod counted_ids;
 mod counts;
+mod decisions;
 mod duplicates;
 mod messages;
 mod offline;
@@ -61,9 +62,9 @@ impl Replica {
         if let Some(bound_depot) = get_bound_depot(id).filter(|&bound_depot| bound_depot != depot) {
             return Err(Refusal::OtherDepot { id: id.clone(), bound_depot, depot }.into());
         }
-        // The ledger books a tag once, and a second withdrawal finds no scan.
+        // The ledger books a tag once.
         let request = &draft.request;
-        let is_idempotent = request.offline_tag.is_some() || request.is_offline && request.kind == EntryKind::Reverse;
+        let is_idempotent = request.offline_tag.is_some();
         let lost_try_height = match is_idempotent {
             true => None,
             false => retry::find_lost_try(attempt, &self.item_history, view, store).map_err(AdmissionError::Store)?,
@@ -114,10 +115,11 @@ impl Replica {
                 accepted_at,
                 ..SubmissionContext::new(ledger, &draft.request, created_unix_ms)
             },
+            decision: draft.decision.clone(),
             entry,
             submitted_by: draft.submitted_by.clone(),
             submitted_unix_ms: clock.unix_ms,
-            is_unknown: is_unknown || self.is_late_withdrawal(view, request),
+            is_unknown: is_unknown || draft.decision.is_none() && self.is_late_withdrawal(view, request),
         };
 
         Ok(Admitted::Submission(self.queue.create_submission(view, new_submission, submit)?))
@@ -131,6 +133,9 @@ impl Replica {
         draft: &Draft,
         clock: HostClock,
     ) -> Result<(Outcome, Vec<Movement>), AdmissionError<S::Error>> {
+        if let Some(scan_id) = &draft.replaces_id {
+            return self.predict_replacement(&Context::new(view, store, clock), draft, scan_id);
+        }
         let entry = match self.prepare_entry(&Context::new(view, store, clock), draft) {
             Err(AdmissionError::Refused(Refusal::OfflineRejection(rejection, _))) => {
                 return Ok((Outcome::Rejected(rejection), Vec::new()));
@@ -156,7 +161,7 @@ impl Replica {
 
     /// Returns the series that starts after the depot's queued entries.
     pub fn start_series<S: Store>(&self, view: &View, store: &S) -> Result<Series, S::Error> {
-        Ok(Series::new(view, &self.queue.list_queued_submissions(store)?))
+        Ok(Series::new(view, &self.queue.list_predicted_submissions(view, store)?))
     }
 
     /// Returns the movements that each queued entry would have if the queue committed next.
@@ -165,7 +170,7 @@ impl Replica {
         view: &View,
         store: &S,
     ) -> Result<BTreeMap<SubmissionNumber, Vec<Movement>>, S::Error> {
-        let submissions = self.queue.list_queued_submissions(store)?;
+        let submissions = self.queue.list_predicted_submissions(view, store)?;
         let series = Series::new(view, &submissions);
         Ok(submissions.iter().zip(series.entries()).map(|(it, entry)| (it.ticket, entry.movements.clone())).collect())
     }

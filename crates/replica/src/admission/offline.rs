@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use slotledger_http_api::Role;
-use slotledger_ledger::{EncodedEntry, EntryKind, EntryRequest, OfflineTag, PastEntry, RequestError};
+use slotledger_ledger::{EncodedEntry, EntryKind, EntryRequest, OfflineTag, PastEntry};
 
 use super::attempt::{Context, Draft};
 use super::counts;
@@ -33,17 +33,12 @@ impl Replica {
         if preview.count_entries() >= MAX_OFFLINE_QUEUE_COUNT {
             return Err(Refusal::OfflineQueueFull.into());
         }
-        let verdict = if draft.request.kind == EntryKind::Reverse {
-            let target = self.queue.find_submission(view, store, get_target_id(&draft.request)?);
-            let ticket = target.map_err(AdmissionError::Store)?.map_or(0, |target| target.ticket);
-            self.queue.get_offline_preview(view, store, date).map_err(AdmissionError::Store)?.prepare_withdrawal(ticket)
-        } else {
-            // A waiting scan needs a decision, and not the question whether this one repeats it.
-            preview.check_no_waiting_scan(draft.request.household)?;
-            let draft = self.check_repetition(view, store, draft, clock)?;
-            let preview = self.queue.get_offline_preview(view, store, date).map_err(AdmissionError::Store)?;
-            preview.prepare_entry(&draft.request, context).map_err(|error| counts::convert_error(error, ledger))?
-        };
+        // A waiting scan needs a decision, and not the question whether this one repeats it.
+        preview.check_no_waiting_scan(draft.request.household)?;
+        let draft = self.check_repetition(view, store, draft, clock)?;
+        let preview = self.queue.get_offline_preview(view, store, date).map_err(AdmissionError::Store)?;
+        let verdict =
+            preview.prepare_entry(&draft.request, context).map_err(|error| counts::convert_error(error, ledger))?;
         let entry = verdict.map_err(|refusal| Refusal::from_offline_refusal(refusal, ledger.catalog()))?;
         Ok(ledger.attribute_entry(depot, &entry, &draft.submitted_by))
     }
@@ -126,18 +121,10 @@ impl Replica {
         if is_issue && self.is_resend_awaited(view) { Err(ClosedReason::AwaitsResend) } else { Ok(()) }
     }
 
-    /// Returns whether `request` resends a withdrawal although the depot has served households again. Another issue may then
-    /// have the position of its scan, so it must not be sent.
+    /// Returns whether `request` resends a withdrawal without `target_id` although the depot has served households again.
+    /// Another issue may then have the position of its scan, so it must not be sent.
     pub(super) fn is_late_withdrawal(&self, view: &View, request: &EntryRequest) -> bool {
         let tag = request.offline_tag.filter(|tag| tag.withdrawal.is_some());
         !self.offline.awaits_resend && tag.is_some_and(|tag| !view.ledger.is_offline_tag_booked(view.depot, tag))
     }
-}
-
-fn get_target_id(request: &EntryRequest) -> Result<&str, RequestError> {
-    let target_id = request.target_id.as_deref().ok_or(RequestError::MissingField(request.kind, "target_id"))?;
-    let expected =
-        EntryRequest { is_offline: true, target_id: request.target_id.clone(), ..EntryRequest::new(request.kind) };
-    let create_error = || RequestError::UnexpectedField(request.kind, "other than target_id with is_offline".into());
-    (*request == expected).then_some(target_id).ok_or_else(create_error)
 }

@@ -72,6 +72,19 @@ impl<'a> Event<'a> {
             && moved_goods.any(|left| other.goods.iter().any(|right| is_equal(left, right)))
     }
 
+    /// Returns whether both move the same total of every item.
+    pub fn has_equal_quantities(&self, other: &Self) -> bool {
+        let sum_quantities = |event: &Self, item| -> u64 {
+            event
+                .goods
+                .iter()
+                .filter(|goods| goods.item == item)
+                .filter_map(|goods| goods.quantity)
+                .fold(0, u64::saturating_add)
+        };
+        self.goods.iter().chain(&other.goods).all(|it| sum_quantities(self, it.item) == sum_quantities(other, it.item))
+    }
+
     /// Returns whether both are of one kind of event, between the same parties, and of the same goods. The caller compares
     /// their households.
     pub fn resembles(&self, other: &Self) -> bool {

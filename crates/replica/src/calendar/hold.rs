@@ -77,10 +77,11 @@ impl Calendar {
                 (is_overdue || is_ledger_ahead || dates.may_lag) && dates.affects_entry(ledger, depot, &pending.entry)
             }) || is_next_date_unreviewed && pending.entry.is_dated()
         };
-        let hold = pending_entries
-            .iter()
-            .find(must_wait)
-            .map(|it| Hold { first_ticket: it.ticket, date_report: report.take() });
+        let hold = pending_entries.iter().find(must_wait).map(|it| Hold {
+            first_ticket: Some(it.ticket),
+            date_report: report.take(),
+            withdrawals: Vec::new(),
+        });
         self.is_queue_held = hold.is_some() && is_running;
         (Review { hold, reviewed_dates, local_date: possible_dates.and(own_date) }, report)
     }

@@ -104,11 +104,13 @@ impl Depot {
     pub fn submit_request(
         &mut self,
         id: &str,
-        request: Value,
+        mut request: Value,
         role: Role,
         clock: HostClock,
     ) -> Result<Submission, Refusal> {
-        let draft = Draft::new(serde_json::from_value(request).unwrap(), "amina".to_owned(), role);
+        let replaces_id = request.as_object_mut().unwrap().remove("replaces_id").map(|id| id.as_str().unwrap().into());
+        let draft =
+            Draft { replaces_id, ..Draft::new(serde_json::from_value(request).unwrap(), "amina".to_owned(), role) };
         let attempt = Attempt::new(id.to_owned(), Some(self.view.ledger.height()), draft);
         self.submit_attempt(&attempt, clock).map(|submission| submission.expect("a first try is recorded"))
     }
@@ -116,11 +118,11 @@ impl Depot {
     /// Returns the submission of `attempt`, or `None` if the node answers `unknown` and records nothing.
     pub fn submit_attempt(&mut self, attempt: &Attempt, clock: HostClock) -> Result<Option<Submission>, Refusal> {
         let mut submissions = Vec::new();
-        let submit = |submission| {
-            submissions.push(submission);
+        let submit = |new_submissions: &mut Vec<_>| {
+            submissions.append(new_submissions);
             Ok(())
         };
-        let result = self.replica.admit_request(&self.view, &self.disk, attempt, clock, submit);
+        let result = self.replica.admit_submissions(&self.view, &self.disk, attempt, clock, submit);
         self.store_submissions(submissions);
         match result {
             Ok(Admitted::Submission(ticket)) => Ok(self.disk.get_submission(ticket).cloned()),
@@ -128,6 +130,17 @@ impl Depot {
             Ok(Admitted::Deferred) => panic!("{} was deferred", attempt.id),
             Err(AdmissionError::Refused(refusal)) => Err(refusal),
         }
+    }
+
+    pub fn mark_as_given(&mut self, scan_id: &str, clock: HostClock) -> Result<(), Refusal> {
+        let mut submissions = Vec::new();
+        let submit = |submission| {
+            submissions.push(submission);
+            Ok(())
+        };
+        let result = self.replica.mark_as_given(&self.view, &self.disk, (scan_id, "amina"), clock, submit);
+        self.store_submissions(submissions);
+        result.map(drop).map_err(|AdmissionError::Refused(refusal)| refusal)
     }
 
     /// Returns the entries that the depot has authenticated for the child of `parent`.

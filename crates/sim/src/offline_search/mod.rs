@@ -4,6 +4,7 @@
 //! `FIRST_SEED` and `SEED_COUNT` in the environment select other seeds, and `TRACE_EVENTS` prints each history.
 
 mod admission;
+mod decisions;
 mod depot;
 mod recovery;
 mod times;
@@ -86,6 +87,7 @@ struct World {
     card_count: u64,
     may_lift_policy: bool,
     may_lose_devices: bool,
+    may_skip_blocks: bool,
     is_traced: bool,
     /// The depot and the sequence number of each split and merge.
     change_entries: Vec<(usize, u64)>,
@@ -121,6 +123,7 @@ impl World {
             card_count: HOUSEHOLD_COUNT,
             may_lift_policy: seed % 2 == 1,
             may_lose_devices: seed % 4 >= 2,
+            may_skip_blocks: true,
             scans: BTreeMap::new(),
             change_entries: Vec::new(),
             is_traced: std::env::var_os("TRACE_EVENTS").is_some(),
@@ -198,7 +201,8 @@ impl World {
                         handover.is_marked = is_marked;
                         let period_start = handover.day - handover.day % PERIOD_DAYS;
                         handover.is_too_late = has_marker(MovementKind::UncheckedAllowance);
-                        assert_eq!(handover.is_too_late, self.day > period_start + 31, "unchecked: {handover:?}");
+                        // The ledger keeps an older period only while it awaits the home depot.
+                        assert!(!handover.is_too_late || self.day > period_start + 31, "unchecked: {handover:?}");
                     }
                 }
                 (
@@ -269,7 +273,7 @@ impl World {
         let (height, clock, mut batches) = (self.chain.len() as u64, self.get_clock(), Vec::new());
         for index in 0..self.depots.len() {
             let (is_connected, own_height) = (self.is_connected(index), self.depots[index].view.ledger.height());
-            if is_connected && height > own_height + 10 && self.rng.random_bool(0.5) {
+            if is_connected && self.may_skip_blocks && height > own_height + 10 && self.rng.random_bool(0.5) {
                 self.depots[index].install_checkpoint(&self.chain);
                 self.count_event("checkpoints");
                 self.trace_event(format_args!("depot {index}: checkpoint"));
@@ -293,11 +297,16 @@ impl World {
             "depot {depot} accepts {id} at height {}",
             self.depots[depot].view.ledger.height()
         ));
-        if submission.entry.get_offline_tag().is_some() {
-            let entry = json!(self.depots[depot].view.ledger.describe_entry(&submission.entry));
-            self.sites[depot].kept_entries.push((id.clone(), entry));
-        }
+        self.keep_entry(depot, &submission);
         Ok((id, submission))
+    }
+
+    /// A device keeps an offline entry in the form that the node's reply has.
+    fn keep_entry(&mut self, depot: usize, submission: &Submission) {
+        if submission.entry.get_offline_tag().is_some() {
+            let entry = json!(submission.describe_entry(&self.depots[depot].view.ledger, &[]));
+            self.sites[depot].kept_entries.push((submission.id.clone().unwrap(), entry));
+        }
     }
 
     /// Asks `depot` for everything that `card` may have left, or for the whole ration.
@@ -343,6 +352,12 @@ impl World {
     /// Withdraws the last scan, and may give its goods instead.
     fn settle_scan(&mut self, depot: usize) {
         let Some((scan_id, card, quantity)) = self.sites[depot].scans.pop() else { return };
+        // Devices keep only the offline counter's withdrawals through a lost disk.
+        let Depot { replica, view, .. } = &self.depots[depot];
+        let is_waiting = self.depots[depot].find_state(&scan_id) == Some(SubmissionState::Pending);
+        if !is_waiting || replica.get_offline_date(view, self.get_clock()).is_err() {
+            return;
+        }
         let request = json!({"kind": "reverse", "target_id": scan_id, "is_offline": true});
         if let Ok((id, _)) = self.submit_request(depot, request) {
             self.withdrawn_ids.insert(id, scan_id);

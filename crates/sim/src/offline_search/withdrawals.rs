@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use slotledger_http_api::Role;
-use slotledger_replica::{ClosedReason, Refusal, SubmissionState};
+use slotledger_replica::{ClosedReason, Refusal};
 
 use super::{Backup, Depot, HOUSEHOLD_COUNT, OPENING_STOCK, World, create_genesis};
 
@@ -64,9 +64,23 @@ fn withdrawal_that_is_resent_after_the_supervisors_statement_reverses_no_later_i
     world.follow_devices(0);
     world.submit_request(0, create_issue()).unwrap();
     let clock = world.get_clock();
-    let submission = world.depots[0].submit_request(&id, entry, Role::Supervisor, clock).unwrap();
+    world.depots[0].submit_request(&id, entry, Role::Supervisor, clock).unwrap();
     world.drain_queues();
-    assert_eq!((submission.state, world.get_ledger().get_stock(0, 0)), (SubmissionState::Unknown, OPENING_STOCK - 1));
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK - 1);
+}
+
+#[test]
+fn withdrawal_that_is_resent_after_the_supervisors_statement_reverses_its_committed_scan() {
+    let (mut world, _) = World::create_with_withdrawal(0);
+    let (id, entry) = world.sites[0].kept_entries.pop().unwrap();
+    world.commit_block(vec![(0, world.depots[0].list_sendable_entries(world.get_ledger()))]);
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK - 1);
+    world.replace_disk();
+    world.follow_devices(0);
+    let clock = world.get_clock();
+    world.depots[0].submit_request(&id, entry, Role::Supervisor, clock).unwrap();
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK);
 }
 
 #[test]

@@ -20,9 +20,15 @@ impl Executor<'_> {
     /// Reverses the issue that would have had `predicted_sequence` if no generated entry had overtaken it.
     pub fn execute_withdrawal(&mut self, predicted_sequence: u64, withdrawal: Withdrawal) -> Result<(), Rejection> {
         let sequence = self.shift_withdrawn_sequence(self.depot, predicted_sequence, withdrawal);
-        let Some(UndoRecord::Issue(handover) | UndoRecord::Basket(handover)) =
-            self.transaction.get((self.depot, sequence))
-        else {
+        let handover = match self.transaction.get((self.depot, sequence)) {
+            Some(UndoRecord::Issue(handover) | UndoRecord::Basket(handover)) => Some(handover),
+            // Only an exact number names an offline issue.
+            Some(UndoRecord::OfflineIssue(handover)) if self.has_version_5_rules() && withdrawal.queue_index == 0 => {
+                Some(handover)
+            }
+            _ => None,
+        };
+        let Some(handover) = handover else {
             let is_evicted = sequence < self.depot_record.undo_log_start;
             return Err(if is_evicted { Rejection::NotReversible(sequence) } else { Rejection::NothingToWithdraw });
         };

@@ -39,7 +39,7 @@ pub fn visit_entries(
         let has_effects = effects.is_some();
         let Effects { date, movements } = effects.unwrap_or(Effects { date: Date::default(), movements: Vec::new() });
         let acceptance = submission.as_ref().map(Submission::get_acceptance);
-        let entry = submission.map(|submission| submission.entry);
+        let entry = submission.map(|submission| submission.entry.resolve_target(&movements));
         result =
             visit(PastEntry { sequence, date, acceptance, entry, movements, has_effects }).break_value().map(|()| true);
         first_sequence = sequence;

@@ -8,6 +8,9 @@ use slotledger_ledger::{
 /// The search key of an entry that has goods and no card, or is a return.
 pub const NO_CARD_KEY: i64 = i64::MIN;
 
+/// Keeps the keys of decisions and objections apart from each other, and from those of households and items.
+const MAX_KEY_OFFSET: i64 = (1 << 60) - 1;
+
 pub fn get_card_key(card: Card) -> i64 {
     match card {
         Card::Number(number) => number as i64,
@@ -21,6 +24,18 @@ pub fn get_card_key(card: Card) -> i64 {
 /// The key of an entry whose card is not its household's first, which no later change of cards makes obsolete.
 pub fn get_household_key(number: CardNumber) -> i64 {
     NO_CARD_KEY + 1 + number as i64
+}
+
+/// The key of the submissions with a decision about the scan `target_id`. Other ids may share it.
+pub fn get_decision_key(target_id: &str) -> i64 {
+    let hash =
+        i64::from_le_bytes(*blake3::hash(target_id.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"));
+    -(1 << 62) + (hash & MAX_KEY_OFFSET)
+}
+
+/// The key of the reversals and flags of the entry `sequence`.
+pub fn get_objection_key(sequence: u64) -> i64 {
+    -(1 << 61) + (sequence as i64 & MAX_KEY_OFFSET)
 }
 
 pub fn get_item_key(item: ItemIndex) -> i64 {

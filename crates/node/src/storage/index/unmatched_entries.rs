@@ -28,6 +28,7 @@ pub fn insert_entry(
         request_hash: None,
         source: None,
         context: Default::default(),
+        decision: None,
         entry,
         submitted_by: String::new(),
         submitted_unix_ms: unix_ms,

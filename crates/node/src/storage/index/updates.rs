@@ -6,7 +6,10 @@ use slotledger_ledger::Card;
 use slotledger_replica::{Position, Submission, SubmissionState};
 
 use super::effects::{Effects, UNMATCHED_TICKET, insert_effects, insert_reversal, select_movements};
-use super::keys::{NO_CARD_KEY, get_card_key, get_household_key, has_goods_without_card, list_search_keys};
+use super::keys::{
+    NO_CARD_KEY, get_card_key, get_decision_key, get_household_key, get_objection_key, has_goods_without_card,
+    list_search_keys,
+};
 use super::unmatched_entries::{self, list_target_keys};
 use crate::storage::error::StorageFault;
 use crate::storage::rows::{decode_submission, store_variable};
@@ -52,9 +55,14 @@ pub fn index_targets(connection: &Connection) -> Result<(), StorageFault> {
     let mut rows = statement.query([])?;
     while let Some(row) = rows.next()? {
         let submission = decode_submission(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)?;
-        insert_keys(connection, list_target_keys(connection, &submission.entry.decode())?, submission.ticket)?;
+        insert_keys(connection, list_known_target_keys(connection, &submission)?, submission.ticket)?;
     }
     Ok(())
+}
+
+fn list_known_target_keys(connection: &Connection, submission: &Submission) -> Result<Vec<i64>, StorageFault> {
+    let awaits_target = submission.is_withdrawal() && submission.get_sequence().is_none();
+    if awaits_target { Ok(Vec::new()) } else { list_target_keys(connection, &submission.entry.decode()) }
 }
 
 pub fn list_all_keys(connection: &Connection, submission: &Submission) -> Result<Vec<i64>, StorageFault> {
@@ -63,7 +71,9 @@ pub fn list_all_keys(connection: &Connection, submission: &Submission) -> Result
     keys.extend(has_goods_without_card(&keys).then_some(NO_CARD_KEY));
     let household = submission.context.household.filter(|&number| !keys.contains(&get_card_key(Card::Number(number))));
     keys.extend(household.map(get_household_key));
-    keys.extend(list_target_keys(connection, entry)?);
+    keys.extend(list_known_target_keys(connection, submission)?);
+    keys.extend(submission.decision.as_ref().map(|decision| get_decision_key(&decision.target_id)));
+    keys.extend(submission.get_objected_sequence().map(get_objection_key));
     // Only the commit of a withdrawal tells its true target.
     if let Some(sequence) = submission.get_sequence().filter(|_| submission.entry.get_offline_tag().is_some()) {
         let movements = select_movements(connection, sequence)?.unwrap_or_default();

@@ -6,15 +6,17 @@ mod version_2;
 mod version_3;
 mod version_5;
 mod version_6;
+mod version_7;
 
 use rusqlite::Connection;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::Ledger;
 
+pub(super) use self::version_7::link_pending_entries;
 use super::error::StorageFault;
 
 /// The version of the database's schema and row encodings.
-pub(super) const FORMAT_VERSION: u32 = 6;
+pub(super) const FORMAT_VERSION: u32 = 7;
 pub(super) const VERSION_1_SCHEMA: &str = include_str!("version_1.sql");
 
 /// Migrates the database of `depot`, whose state is `ledger`, from `version` to [`FORMAT_VERSION`].
@@ -37,6 +39,9 @@ pub(super) fn migrate_database(
     if version < 5 {
         version_5::migrate(connection, version, ledger, depot)?;
     }
-    version_6::migrate(connection)?;
+    if version < 6 {
+        version_6::migrate(connection)?;
+    }
+    link_pending_entries(connection, ledger, depot)?;
     Ok(connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
 }

@@ -55,6 +55,7 @@ mod tests {
                 request_hash: None,
                 source: None,
                 context: Default::default(),
+                decision: None,
                 entry: Entry::Reverse(Reverse { sequence: ticket, reason: None, ignores_later_counts: false })
                     .encode()
                     .unwrap(),

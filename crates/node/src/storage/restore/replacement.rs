@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::Genesis;
+use slotledger_ledger::{Genesis, Ledger};
 
 use super::committed_entries::CommittedEntries;
 use super::old_database::OldDatabase;
@@ -33,14 +33,16 @@ impl Replacement {
         CommittedEntries::create(&self.staging_directory)
     }
 
-    /// Makes the database of `writer` the node's. Returns the data directory's lock and, if `old_database` has losses,
+    /// Makes the database of `writer`, whose state is `ledger`, the node's. Returns the data directory's lock and, if `old_database` has losses,
     /// the directory that has a copy of its files.
     pub fn commit(
         self,
         mut writer: Writer,
         old_database: OldDatabase,
+        ledger: &Ledger,
+        depot: NodeIndex,
     ) -> Result<(File, Option<PathBuf>), StorageError> {
-        writer.index_targets()?;
+        writer.index_targets(ledger, depot)?;
         writer.close_database()?;
         let has_losses = !old_database.losses.is_empty();
         let (directory, lock) = old_database.close_database();

@@ -73,7 +73,7 @@ fn pending_entry_is_held_for_the_date_of_one_device_until_the_ledger_has_it() {
     valley.cut_power(40 * DAY_MS);
     valley.sign_in_device(0, 0);
     valley.review_host(0, LedgerState::Stale);
-    assert_eq!(valley.hosts[0].review.as_ref().unwrap().hold.as_ref().map(|hold| hold.first_ticket), Some(2));
+    assert_eq!(valley.hosts[0].review.as_ref().unwrap().hold.as_ref().and_then(|hold| hold.first_ticket), Some(2));
     assert_eq!(valley.run_for(3600), [Outcome::Applied]);
     assert!(valley.submit_request(0, json!({"kind": "flag", "household": 2}), None).is_err());
     (1..4).for_each(|depot| valley.state_date(depot, true));

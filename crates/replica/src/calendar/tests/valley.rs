@@ -221,8 +221,9 @@ impl Valley {
         if let Some(report) = hold.as_ref().and_then(|hold| hold.date_report.clone()) {
             return vec![report];
         }
-        let unheld_count =
-            host.pending_entries.partition_point(|it| hold.as_ref().is_none_or(|hold| it.ticket < hold.first_ticket));
+        let unheld_count = host
+            .pending_entries
+            .partition_point(|it| hold.as_ref().is_none_or(|hold| Some(it.ticket) < hold.first_ticket));
         host.pending_entries.drain(..unheld_count).map(|pending| pending.entry).chain(report).collect()
     }
 
