@@ -60,5 +60,5 @@ A correction of the date does not take back a dated `undo-depots` that undid cha
 
 Another random stream of the reference model found a wrong charge. A confirmed or revoked registration leaves no stored change, so a card that an undone
 split had emptied still seems to have sent its persons back. Once it is suspended, a late issue to it follows them. The state cannot tell such a card
-from one that was never registered again, so admission cannot refuse the entry. `experiments/reopened-card.patch` records the reopening, and passes
-that stream and the ledger's registration tests. It changes state roots, and came after the rules of version 4 were fixed, so it needs the next version.
+from one that was never registered again, so admission cannot refuse the entry. Rule version 5 records the reopening; see
+[bug-past-handovers.md](bug-past-handovers.md).

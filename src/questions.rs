@@ -59,9 +59,13 @@ fn format_options(question: &Question) -> String {
 /// Returns the command-line option that sets the field `name` to `value`. Null stands for an option without a value.
 fn format_option(name: &str, value: &Value) -> String {
     let format_scalar = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    let format_element = |value: &Value| match value.as_array() {
+        Some(pair) => Vec::from_iter(pair.iter().map(format_scalar)).join("="),
+        None => format_scalar(value),
+    };
     let text = match value {
         Value::Null => return format!("--{}", name.replace('_', "-")),
-        Value::Array(values) => Vec::from_iter(values.iter().map(format_scalar)).join(","),
+        Value::Array(values) => Vec::from_iter(values.iter().map(format_element)).join(","),
         value => format_scalar(value),
     };
     format!("--{} {}", name.replace('_', "-"), shell_words::quote(&text))

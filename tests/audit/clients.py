@@ -92,7 +92,11 @@ async def wait_after_refusal(exchange: Exchange) -> bool:
 
 def find_negative_answer(exchange: Exchange, request: Json) -> Json | None:
     """Return the fields that answer the question of `exchange` with no, unless `request` has them already."""
-    answers = (answer["fields"] for answer in (exchange.get_question() or {}).get("answers", []))
+    question = exchange.get_question() or {}
+    answers: list[Json] = [answer["fields"] for answer in question.get("answers", [])]
+    if question.get("code") == "household_change":
+        # Any order can be true, and the id selects one.
+        return answers[sum(request["id"].encode()) % len(answers)]
     return next((fields for fields in answers if not any(fields.values()) and request | fields != request), None)
 
 

@@ -70,12 +70,16 @@ class ModelLedger:
         self.booked_tags: set[tuple[int, str]] = set()
         # By depot, the sequence numbers of the entries that clients have submitted.
         self.proposals = PendingProposals()
+        self.register.rule_version = genesis["version"]
+        self.quorum = genesis["quorum"]
 
     def get_household(self, card: int) -> int:
         return self.households.get(card, card)
 
     def start_block(self) -> None:
         self.proposals.failed_depots.clear()
+        versions = self.proposals.list_announced_versions()[self.quorum - 1 :]
+        self.register.rule_version = max([self.register.rule_version, *versions])
 
     def apply_entry(self, entry: Json) -> str:
         """Apply one of a block's entries and return its outcome."""
@@ -88,12 +92,24 @@ class ModelLedger:
         for item, change in effect.stock.items():
             self.stock[depot, item] += change
         if effect.household is not None:
-            self.register.issues[effect.household][position] = get_goods(entry)
-            self.register.issued_items.update(get_goods(entry))
+            self.charge_household(effect.household, entry, position)
         if entry["kind"] == "late_issue":
             self.register.late_issues.add(position)
         self.reversible_effects[position] = effect
         return "applied"
+
+    def charge_household(self, household: int, entry: Json, position: tuple[int, int]) -> None:
+        register, goods = self.register, get_goods(entry)
+        register.issued_items.update(goods)
+        if "offline_tag" in entry:
+            register.charge_past_issue((household, None), position, goods)
+        elif entry["kind"] != "late_issue":
+            register.add_issue((household, None), position, goods)
+        elif register.rule_version >= 5:
+            stage = register.find_late_stage(household, entry.get("earlier_move_count", 0))
+            register.charge_past_issue(stage, position, goods)
+        else:
+            register.add_issue((household, next(iter(register.list_moves(household)), None)), position, goods)
 
     def execute_entry(self, entry: Json, position: tuple[int, int]) -> Effect | None:
         depot = entry["depot"]
@@ -147,7 +163,6 @@ class ModelLedger:
             effect = self.execute_scan_withdrawal(entry, int(withdrawal[1]))
         elif "household" in entry:
             effect = Effect(negate_counts(get_goods(entry)), entry["household"])
-            self.register.defer_excess(entry["household"], get_goods(entry))
             for item, change in effect.stock.items():
                 self.stock[depot, item] = max(self.stock[depot, item], -change)
         else:
@@ -265,7 +280,7 @@ class ModelLedger:
             del self.holds[target[0]]
         del self.reversible_effects[target]
         if original.household is not None:
-            self.register.deferred_goods[original.household] -= self.register.issues[original.household].pop(target)
+            self.register.remove_issue(original.household, target)
         return effect
 
     def execute_replace_card(self, entry: Json) -> Effect | None:

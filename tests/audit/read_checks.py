@@ -25,7 +25,7 @@ def is_household_correct(exchange: Exchange, model: ModelLedger) -> bool:
     # Officers set the limit of `HOUSEHOLD_ITEM` before its first issue, at a height that the model does not know.
     items = register.limits.keys() - ({HOUSEHOLD_ITEM} - rows.keys() - register.issued_items)
     return rows == {
-        item: (register.compute_used(household, item), register.get_limit(household, item)) for item in items
+        item: (register.compute_shown_usage(household, item), register.get_limit(household, item)) for item in items
     }
 
 

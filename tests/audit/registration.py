@@ -1,11 +1,11 @@
 """The rules for registration at the depot in docs/ledger.md.
 
 It relies on the workload's restrictions: officers review no change, the daily count suffices, these households' cards
-are never replaced or served offline, and a late issue is dated no later than any change.
+are never replaced or served offline, and a late issue has the date of every earlier change.
 """
 
 from collections import Counter, defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .formats import Json
 from .workload import HOUSEHOLD_ITEM, HOUSEHOLD_ITEM_LIMIT, MAX_REGISTERED_SIZE
@@ -22,9 +22,14 @@ class Change:
     size: int
     is_new_card: bool
     remaining_size: int = 0
-    earlier_issues: frozenset[Position] = frozenset()
+    old_target_size: int = 0
+    # Those of both households.
+    earlier_issues: set[Position] = field(default_factory=set)
     undone_change: "Change | None" = None
-    earlier_target_issues: frozenset[Position] = frozenset()
+
+
+# A household's time up to one of its moves, or since the last.
+Stage = tuple[int, Change | None]
 
 
 class ModelRegister:
@@ -33,6 +38,7 @@ class ModelRegister:
     def __init__(self, limits: dict[str, int | None]) -> None:
         self.limits = {item: limit for item, limit in limits.items() if limit is not None}
         self.limits[HOUSEHOLD_ITEM] = HOUSEHOLD_ITEM_LIMIT
+        self.rule_version = 1
         self.issued_items: set[str] = set()
         self.sizes: dict[int, int] = {}
         self.home_depots: dict[int, int] = {}
@@ -42,8 +48,11 @@ class ModelRegister:
         self.provisional_changes: dict[Position, Change] = {}
         # By household, the goods of each standing issue.
         self.issues: dict[int, dict[Position, Counter[str]]] = defaultdict(dict)
-        # By household, what offline issues have given beyond its allowance. That counts in the next period.
-        self.deferred_goods: dict[int, Counter[str]] = defaultdict(Counter)
+        # By `get_stage_start`, what was given beyond an allowance. That counts in the next period.
+        self.overdraws: dict[tuple[int, int], Counter[str]] = defaultdict(Counter)
+        # The cards that were registered again since their last move, and the sizes of the reversed registrations.
+        self.reopened_cards: set[int] = set()
+        self.former_sizes: dict[int, int] = {}
         self.late_issues: set[Position] = set()
 
     def get_size(self, card: int) -> int:
@@ -52,48 +61,142 @@ class ModelRegister:
     def get_limit(self, card: int, item: str) -> int:
         return self.limits[item] * (1 if item == HOUSEHOLD_ITEM else self.get_size(card))
 
-    def list_shared_issues(self, card: int) -> set[Position]:
-        """Return the issues in which any present member of `card` may have had a part."""
-        brought_issues: dict[Change, set[Position]] = {}
-        for change in self.list_family_changes({card}):
-            if change.undone_change is not None:
-                del brought_issues[change.undone_change]
-                brought_issues[change] = set(change.earlier_issues - change.undone_change.earlier_target_issues)
-            else:
-                arrivals = (issues for other, issues in brought_issues.items() if other.target == change.source)
-                brought_issues[change] = set(change.earlier_issues).union(*arrivals)
-        return set(self.issues[card]).union(*(each for change, each in brought_issues.items() if change.target == card))
+    def list_moves(self, card: int) -> list[Change]:
+        return [each for each in self.changes if each.source is not None and card in (each.source, each.target)]
 
-    def defer_excess(self, card: int, goods: Counter[str]) -> None:
-        """Defer what a new offline issue of `goods` gives beyond the remaining allowance."""
-        for item in goods.keys() & self.limits.keys():
-            remaining_quantity = max(self.get_limit(card, item) - self.compute_used(card, item), 0)
-            self.deferred_goods[card][item] += max(goods[item] - remaining_quantity, 0)
+    def list_stages(self, card: int) -> list[Stage]:
+        """Return the stages of all households that moves connect to `card`, in the order of their ends."""
+        moves = [change for change in self.list_family_changes({card}) if change.source is not None]
+        stages: list[Stage] = [
+            (each, move) for move in moves for each in (move.target, move.source) if each is not None
+        ]
+        return stages + [(each, None) for each in sorted({card, *(each for each, _ in stages)})]
+
+    def find_late_stage(self, card: int, index: int) -> Stage:
+        """Return the stage with `index` among those of `card` in which it had persons, or the last of them."""
+        moves = self.list_moves(card)
+        ends: list[Change | None] = [move for move in moves if move.source == card or move.old_target_size > 0]
+        if not moves or (moves[-1].source, moves[-1].remaining_size) != (card, 0) or card in self.reopened_cards:
+            ends.append(None)
+        return card, ends[min(index, len(ends) - 1)]
+
+    def add_issue(self, stage: Stage, position: Position, goods: Counter[str]) -> None:
+        """Record `goods` before the move that ends `stage`, and all later ones."""
+        card, end = stage
+        self.issues[card][position] = goods
+        moves = self.list_moves(card)
+        for move in [] if end is None else moves[moves.index(end) :]:
+            move.earlier_issues.add(position)
+
+    def charge_past_issue(self, stage: Stage, position: Position, goods: Counter[str]) -> None:
+        """Record a late or offline issue, and defer from each stage what that has taken beyond the stage's limit."""
+        keys = [(each, item) for item in goods.keys() & self.limits.keys() for each in self.list_stages(stage[0])]
+        old_excesses = {key: self.compute_excess(*key) for key in keys}
+        self.add_issue(stage, position, goods)
+        for each, item in keys:
+            if (excess := self.compute_excess(each, item) - old_excesses[each, item]) > 0 and self.get_stage_size(each):
+                self.overdraws[self.get_stage_start(each)][item] += excess
+
+    def remove_issue(self, card: int, position: Position) -> None:
+        """Refund an issue, and lower each overdraw by what that has freed in its stage."""
+        items = self.issues[card][position].keys() & self.limits.keys()
+        keys = [(stage, item) for item in items for stage in self.list_stages(card)]
+        old_quantities = {key: self.compute_stage_usage(*key) for key in keys}
+        del self.issues[card][position]
+        for stage, item in keys:
+            freed_quantity = max(old_quantities[stage, item] - self.compute_stage_usage(stage, item), 0)
+            overdraws = self.overdraws[self.get_stage_start(stage)]
+            overdraws[item] = max(overdraws[item] - freed_quantity, 0)
+
+    def get_stage_start(self, stage: Stage) -> tuple[int, int]:
+        """Return the card of `stage` and the number of its moves before it."""
+        card, end = stage
+        moves = self.list_moves(card)
+        return card, len(moves) if end is None else moves.index(end)
+
+    def get_stage_size(self, stage: Stage) -> int:
+        card, end = stage
+        if end is None:
+            is_closed = card not in self.sizes and self.list_moves(card) and card not in self.reopened_cards
+            return 0 if is_closed else max(self.get_size(card), self.former_sizes.get(card, 0))
+        return end.size + end.remaining_size if end.source == card else end.old_target_size
+
+    def compute_excess(self, stage: Stage, item: str) -> int:
+        """Return the part of what the household has collected during `stage` that lies beyond its limit."""
+        card, move_count = self.get_stage_start(stage)
+        earlier_stage = (card, self.list_moves(card)[move_count - 1]) if move_count else None
+        own_quantity = self.sum_own_charges(stage, item)
+        own_quantity -= self.sum_own_charges(earlier_stage, item) if earlier_stage else 0
+        limit = self.limits[item] * self.get_stage_size(stage)
+        return max(min(self.compute_stage_usage(stage, item) - limit, own_quantity), 0)
+
+    def sum_own_charges(self, stage: Stage, item: str) -> int:
+        """Return what the household has collected itself up to the end of `stage`, without its overdraws."""
+        (card, end), (_, move_count) = stage, self.get_stage_start(stage)
+        issues = (goods for key, goods in self.issues[card].items() if end is None or key in end.earlier_issues)
+        return sum(goods[item] for goods in issues) - sum(
+            self.overdraws[card, it][item] for it in range(move_count + 1)
+        )
 
     def compute_used(self, card: int, item: str) -> int:
-        return self.compute_collected(card, item) - self.deferred_goods[card][item]
-
-    def compute_collected(self, card: int, item: str) -> int:
-        """Return what has been collected against the shares of the present members of `card`."""
+        """Return what counts against the shares of the present members of `card`."""
         if item == HOUSEHOLD_ITEM:
-            cards = {card, *(change.source for change in self.list_family_changes({card}) if change.source is not None)}
             positions = self.list_shared_issues(card)
+            cards = {each for each, _ in self.list_stages(card)}
             return sum(goods[item] for each in cards for key, goods in self.issues[each].items() if key in positions)
+        return max(self.compute_stage_usage((card, None), item), 0)
+
+    def compute_shown_usage(self, card: int, item: str) -> int:
+        """Return the `used` of a reply, which from rule version 5 includes the household's overdraws."""
+        deferred_quantity = sum(goods[item] for (other, _), goods in self.overdraws.items() if other == card)
+        return self.compute_used(card, item) + (deferred_quantity if self.rule_version >= 5 else 0)
+
+    def compute_stage_usage(self, stage: Stage, item: str) -> int:
         balances: Counter[int] = Counter()
         carried: dict[Change, int] = {}
-        for change in self.list_family_changes({card}):
+        excesses: dict[Change, int] = {}
+        for change in self.list_family_changes({stage[0]}):
+            if change is stage[1]:
+                break
             if change.source is None:
                 continue
-            issues, earlier_issues = self.issues[change.source], change.earlier_issues | self.late_issues
-            shared = balances[change.source] + sum(issues[key][item] for key in earlier_issues & issues.keys())
+            shared, target_usage = (
+                max(balances[card] + self.sum_own_charges((card, change), item), 0)
+                for card in (change.source, change.target)
+            )
+            excesses[change] = max(target_usage - self.limits[item] * change.old_target_size, 0)
             if change.undone_change is None:
                 carried[change] = -(-shared * change.size // (change.size + change.remaining_size))
             else:
-                excess = shared - self.limits[item] * change.remaining_size
-                carried[change] = max(min(carried[change.undone_change], shared), excess)
+                kept_quantity = self.limits[item] * change.remaining_size
+                kept_quantity += excesses[change.undone_change] if self.rule_version >= 5 and kept_quantity else 0
+                carried[change] = max(min(carried[change.undone_change], shared), shared - kept_quantity)
             balances[change.source] -= carried[change]
             balances[change.target] += carried[change]
-        return balances[card] + sum(goods[item] for goods in self.issues[card].values())
+        return balances[stage[0]] + self.sum_own_charges(stage, item)
+
+    def list_shared_issues(self, card: int) -> set[Position]:
+        """Return the issues in which any present member of `card` may have had a part."""
+        brought_issues: dict[Change, set[Position]] = {}
+        # The issues of closed cards, which have left with their persons.
+        departed_issues: set[Position] = set()
+        for change in self.list_family_changes({card}):
+            if change.source is None:
+                continue
+            positions = (change.earlier_issues & self.issues[change.source].keys()) - departed_issues
+            is_closing = self.rule_version >= 5 and change.undone_change is not None and change.remaining_size == 0
+            if change.undone_change is not None:
+                brought_issues.pop(change.undone_change, None)
+                positions -= change.undone_change.earlier_issues
+            arrivals = [other for other in brought_issues if other.target == change.source]
+            if is_closing:
+                departed_issues |= positions
+                positions = positions.union(*(brought_issues.pop(other) for other in arrivals))
+            elif change.undone_change is None:
+                positions = positions.union(*(brought_issues[other] for other in arrivals))
+            brought_issues[change] = positions
+        arrived_issues = (issues for change, issues in brought_issues.items() if change.target == card)
+        return (self.issues[card].keys() - departed_issues).union(*arrived_issues)
 
     def list_family_changes(self, cards: set[int | None]) -> list[Change]:
         changes = [change for change in self.changes if {change.source, change.target} & (cards - {None})]
@@ -116,17 +219,20 @@ class ModelRegister:
             return False
         if is_new_card:
             self.home_depots[target] = entry["depot"]
+            self.reopened_cards.add(target)
+            self.former_sizes.pop(target, None)
         self.provisional_changes[position] = self.move_persons(Change(source, target, size, is_new_card))
         return True
 
     def move_persons(self, change: Change) -> Change:
-        self.sizes[change.target] = self.sizes.get(change.target, 0) + change.size
-        change.earlier_target_issues = frozenset(self.issues[change.target])
+        change.old_target_size = self.sizes.get(change.target, 0)
+        self.sizes[change.target] = change.old_target_size + change.size
         if change.source is not None:
             self.moved_cards.add(change.target)
             self.sizes[change.source] -= change.size
             change.remaining_size = self.sizes[change.source]
-            change.earlier_issues = frozenset(self.issues[change.source])
+            change.earlier_issues = {*self.issues[change.source], *self.issues[change.target]}
+            self.reopened_cards -= {change.source, change.target}
         self.changes.append(change)
         return change
 
@@ -141,6 +247,7 @@ class ModelRegister:
             return False
         else:
             self.changes.remove(change)
+            self.former_sizes[change.target] = self.sizes[change.target]
         if change.is_new_card:
             self.moved_cards.add(change.target)
             del self.sizes[change.target], self.home_depots[change.target]

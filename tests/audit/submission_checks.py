@@ -116,6 +116,15 @@ def is_from_rule_version_2(history: History, post: Exchange) -> bool:
     return any(post.body.get(name, inf) < entry_count for name in ("waybill", "target_sequence"))
 
 
+def is_late_issue_after_move(history: History, post: Exchange) -> bool:
+    """Return whether `post` is a late issue to a card that an earlier request has named in a split or merge."""
+    assert post.body is not None
+    bodies = (each.body for each in history.posts if each.body is not None and each.sent_s < post.received_s)
+    moves = (body for body in bodies if body["kind"] in ("split_household", "merge_household"))
+    cards = {int(move[name]) for move in moves for name in ("household", "new_card")}
+    return post.body["kind"] == "late_issue" and post.body["household"] in cards
+
+
 def check_questions(history: History) -> Observations:
     """Under rule version 4 a count without its statement is asked for it, and no other request meets a question."""
     for submission in history.submissions.values():
@@ -129,6 +138,7 @@ def check_questions(history: History) -> Observations:
                 is_due |= history.genesis["version"] == 1 and question["code"] == "counted_goods"
                 # Rule versions 1 and 2 logged no count that matched, so a receiver may have counted an older load.
                 is_due |= question["code"] == "counted_by_receiver" and is_from_rule_version_2(history, post)
+                is_due |= question["code"] == "household_change" and is_late_issue_after_move(history, post)
                 yield is_due, f"{post.describe_request()}: asked {question}"
             elif post is posts[0] and lacks_statement and post.is_success():
                 statuses = (each for each in history.statuses[post.node] if each.received_s < post.sent_s)

@@ -89,6 +89,16 @@ impl EncodedEntry {
         self.has_facts().then(|| self.get_facts().offline_tag)?
     }
 
+    /// Returns the date on which a node accepted this move of persons, or found this late or dated issue permitted.
+    pub fn get_accepted_on(&self) -> Option<Date> {
+        self.get_facts().accepted_on
+    }
+
+    /// Returns the answer to the question `household_change` that this late or dated issue carries.
+    pub fn get_earlier_move_count(&self) -> Option<u8> {
+        self.get_facts().earlier_move_count
+    }
+
     pub(crate) fn get_facts(&self) -> Facts {
         Facts::split_first(self.split_submitter().1).expect("an EncodedEntry is validated on construction").0
     }

@@ -121,7 +121,8 @@ impl Executor<'_> {
         let (quantity, cause) = (difference.unsigned_abs(), MovementKind::CountAdjustment.into());
         let mut parcels = Vec::new();
         if difference > 0 {
-            let former_lot = lot.filter(|_| stock.get_lot_quantity(lot) == 0).and_then(|it| self.find_lot(item, it));
+            let former_lot =
+                lot.filter(|_| stock.get_lot_quantity(lot) == 0).and_then(|it| self.find_standing_lot(item, it));
             let expires_on = expires_on.or(former_lot.map(|lot| lot.expires_on));
             parcels.push(Parcel { lot: self.resolve_lot(line, expires_on)?, quantity });
             self.add_stock(item, &parcels, cause)?;

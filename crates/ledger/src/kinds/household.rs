@@ -12,7 +12,7 @@ use crate::{
     rules::Executor,
     state::{
         CardRecord, ChangeId, DailyChangeCount, Household, HouseholdStatus, MemberChange, ProvisionalChange,
-        ReopenedCard, UndoRecord,
+        ReopenedCard, SizeChanges, UndoRecord,
     },
 };
 
@@ -244,6 +244,9 @@ impl Executor<'_> {
             && let Some((last_id, ..)) = self.iter_changes(first_card).last()
         {
             self.transaction.put(first_card, &ReopenedCard(last_id + 1));
+        }
+        if self.has_version_5_rules() {
+            self.transaction.delete::<SizeChanges>(first_card);
         }
         let status = HouseholdStatus::Registered { size, home_depot: Some(self.depot), replacement_count: 0 };
         self.put_household(id, Household { status, ..household });

@@ -14,7 +14,7 @@ use crate::{
     RequestError,
     fields::{FieldReader, FieldWriter, check_lines, read_depot, read_line_list, write_depot, write_line_list},
     rules::Executor,
-    state::{Record, Shipment, Table},
+    state::{Record, Shipment, Table, WaybillFacts},
 };
 
 /// The number of each depot's requests in the state. A new one replaces the oldest that is filled.
@@ -152,12 +152,13 @@ impl RequestRecord {
             quantity - contributions[index];
     }
 
-    /// Gives this request's surpluses to the open lines of `earlier`. Returns whether there were any.
-    fn move_surpluses(&mut self, earlier: &mut Self) -> bool {
+    /// Gives this request's surpluses to the open lines of `other`, from the fills that `is_eligible`. Returns whether there
+    /// were any.
+    fn move_surpluses(&mut self, other: &mut Self, is_eligible: impl Fn(&Fill) -> bool) -> bool {
         let mut is_changed = false;
         for (index, contribution) in self.list_contributions().into_iter().enumerate().rev() {
             let fill = &mut self.fills[index];
-            let Some(line) = earlier.find_line(fill.sender, fill.item) else { continue };
+            let Some(line) = other.find_line(fill.sender, fill.item).filter(|_| is_eligible(fill)) else { continue };
             let quantity = line.quantity.saturating_sub(line.sent_quantity).min(fill.quantity - contribution);
             if quantity == 0 {
                 continue;
@@ -167,7 +168,7 @@ impl RequestRecord {
             fill.assigned_quantity = fill.quantity;
             let part = Fill { offset, assigned_quantity, quantity, ..*fill };
             self.find_line(part.sender, part.item).expect("the request has the item").sent_quantity -= quantity;
-            earlier.add_fill(part);
+            other.add_fill(part);
             is_changed = true;
         }
         self.fills.retain(|fill| fill.assigned_quantity > 0);
@@ -251,8 +252,15 @@ impl Executor<'_> {
         }
         for index in changed_indexes.clone() {
             let (earlier_requests, later_requests) = requests.split_at_mut(index + 1);
-            for (later_index, (_, later_request)) in (index + 1..).zip(later_requests) {
-                if later_request.move_surpluses(&mut earlier_requests[index].1) {
+            for (later_index, ((_, sequence), later_request)) in (index + 1..).zip(later_requests) {
+                let follows_request = |fill: &Fill| {
+                    let facts = self.transaction.get::<WaybillFacts>((fill.sender, fill.waybill));
+                    facts.is_some_and(|facts| facts.receiver_end_sequence > *sequence)
+                };
+                let request = &mut earlier_requests[index].1;
+                if later_request.move_surpluses(request, |_| true)
+                    | (self.has_version_5_rules() && request.move_surpluses(later_request, follows_request))
+                {
                     changed_indexes.insert(later_index);
                 }
             }

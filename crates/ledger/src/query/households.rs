@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 
 use crate::{
     Card, CardNumber, Collection, Date, ItemIndex, Ledger,
-    state::{CardRecord, Household},
+    state::{CardRecord, Household, Usage},
     version::HANDOVER_RULE_VERSION,
 };
 
@@ -137,6 +137,18 @@ impl Ledger {
                 (usage.item, Collection { date: self.state.settings.correct_date(&usage), ..usage.collection })
             })
             .collect()
+    }
+
+    /// As [`Ledger::list_collections`], for what persons who have joined the household of `card` had collected before, on
+    /// other cards. Each collection comes with the present card of the household that made it.
+    pub fn list_brought_collections(&self, card: Card) -> Vec<(Card, ItemIndex, Collection)> {
+        let executor = self.create_executor();
+        let usages = executor.find_first_card(card).map(|(first_card, _)| executor.list_brought_usages(first_card));
+        let describe_usage = |(card, usage): (CardNumber, Usage)| {
+            let date = self.state.settings.correct_date(&usage);
+            (executor.get_card(card), usage.item, Collection { date, ..usage.collection })
+        };
+        usages.into_iter().flatten().map(describe_usage).collect()
     }
 
     /// Returns the status and the allowances of `card`.

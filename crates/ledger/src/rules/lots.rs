@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::{Executor, Order, stock::Cause};
 use crate::{
     Date, ItemIndex, Line, LotCode, MovementKind, OccurredOn, Rejection,
-    state::{EmptiedLots, Lot, LotHistory, Parcel, Stock},
+    state::{EmptiedLots, Lot, LotHistory, Parcel, RetractedLots, Stock},
 };
 
 const MAX_EMPTIED_LOTS: usize = 64;
@@ -22,12 +22,37 @@ impl Executor<'_> {
                 record.horizon = Some(record.lots.remove(0).1);
             }
             self.transaction.put((self.depot, item), &record);
+            if let Some(RetractedLots(mut codes)) = self.transaction.get((self.depot, item)) {
+                codes.retain(|code| *code != lot.code);
+                self.transaction.put((self.depot, item), &RetractedLots(codes));
+            }
         }
     }
 
     /// Returns the lot `code` with its expiry date, if the depot holds it or has held it.
     pub fn find_lot(&self, item: ItemIndex, code: &LotCode) -> Option<Lot> {
         self.list_lots_since(item, Date::default()).0.into_iter().find(|lot| lot.code == *code)
+    }
+
+    /// Returns the lot of `item` that expires last, of those that the depot holds or has held.
+    pub fn find_last_lot(&self, item: ItemIndex) -> Option<Lot> {
+        self.list_lots_since(item, Date::default()).0.into_iter().max_by_key(|lot| lot.expires_on)
+    }
+
+    /// Records that a reversal has taken the last of the lots of `parcels` out of `stock`, so their dates may be mistyped.
+    pub(super) fn record_retracted_lots(&mut self, item: ItemIndex, parcels: &[Parcel], stock: &Stock) {
+        for code in parcels.iter().filter_map(Parcel::lot_code).filter(|code| stock.get_lot_quantity(Some(code)) == 0) {
+            let RetractedLots(mut codes) = self.transaction.get((self.depot, item)).unwrap_or_default();
+            codes.push(code.clone());
+            codes.drain(..codes.len().saturating_sub(MAX_EMPTIED_LOTS));
+            self.transaction.put((self.depot, item), &RetractedLots(codes));
+        }
+    }
+
+    /// As [`Self::find_lot`], unless the lot's date stems from an entry that was reversed.
+    pub fn find_standing_lot(&self, item: ItemIndex, code: &LotCode) -> Option<Lot> {
+        let RetractedLots(codes) = self.transaction.get((self.depot, item)).unwrap_or_default();
+        self.find_lot(item, code).filter(|_| !codes.contains(code))
     }
 
     /// Returns the lots of `item` that the depot may have held since `date`, and whether there can be no other.

@@ -244,6 +244,10 @@ impl Executor<'_> {
         self.record_parcels(line.item, &parcels, -1, cause);
         if self.has_version_4_rules() {
             self.record_emptied_lots(line.item, &parcels, &stock);
+            // The date of a transferred lot is its sender's.
+            if self.has_version_5_rules() && cause.is_reversal && cause.counterparty.is_none() {
+                self.record_retracted_lots(line.item, &parcels, &stock);
+            }
         } else if cause.is_reversal {
             self.cancel_lot_arrivals(line.item, &parcels);
         } else if cause.kind != MovementKind::LateIssue {

@@ -214,3 +214,7 @@ pub(crate) struct BootEntries {
     pub first_sequence: u64,
     pub sequences: Vec<u64>,
 }
+
+/// Identified by a depot and an item. The emptied lots whose last goods left by the reversal of a receipt or a count.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct RetractedLots(pub Vec<LotCode>);

@@ -125,4 +125,5 @@ define_tables! {
     FormerLateIssues: (),
     RegisterRequirement: (),
     DepotPresence: NodeIndex,
+    RetractedLots: (NodeIndex, ItemIndex),
 }

@@ -122,3 +122,17 @@ fn request_is_refused_if_it_would_move_another_expiry_date_than_it_expects() {
     assert_eq!(check_write_off(&[4], 1, MISTYPED_DATE), Ok(()));
     assert!(check_write_off(&[4], 1, TRUE_DATE).is_err());
 }
+
+#[test]
+fn count_takes_no_expiry_date_from_a_reversed_receipt() {
+    let mut fixture = Fixture::new();
+    let count =
+        json!({"kind": "count", "item": "amoxicillin", "lot": "A", "quantity": 10, "has_unbooked_documents": false});
+    let sequence = fixture.assert_applied(0, create_lot_receive("A", Some("2037-03-02")));
+    fixture.assert_applied(0, create_reverse(sequence));
+    fixture.assert_rejected(0, count.clone(), "expiry_required");
+    fixture.assert_applied(0, create_lot_receive("A", Some("2027-03-02")));
+    fixture.assert_applied(0, json!({"kind": "write_off", "item": "amoxicillin", "lot": "A", "quantity": 10}));
+    fixture.assert_applied(0, count);
+    assert_eq!(fixture.ledger.get_lots(Some(0))[0].expires_on.to_string(), "2027-03-02");
+}

@@ -365,3 +365,40 @@ fn facts_of_rule_version_5_are_short_and_rejected_before_it() {
         assert_eq!(outcome, Outcome::Rejected(Rejection::NewerRulesRequired));
     }
 }
+
+#[test]
+fn persons_bring_along_the_collections_from_before_their_move() {
+    let mut valley = create_valley();
+    valley.apply_request(HOME_DEPOT, create_issue(1, 60));
+    valley.apply_request(HOME_DEPOT, create_split(1, 3, 3));
+    valley.apply_request(HOME_DEPOT, use_kerosene(create_issue(1, 10)));
+    let sequence = valley.apply_request(HOME_DEPOT, create_merge(3, 2));
+    let list_brought = |valley: &Valley, card: u64| {
+        let collections = valley.fixture.ledger.list_brought_collections(card.into());
+        Vec::from_iter(collections.into_iter().map(|(card, item, _)| (card.to_number().unwrap(), item)))
+    };
+    assert_eq!([1, 2].map(|card| list_brought(&valley, card)), [vec![], vec![(1, 0)]]);
+    valley.apply_request(HOME_DEPOT, create_reverse(sequence));
+    assert_eq!([2, 3].map(|card| list_brought(&valley, card)), [vec![], vec![(1, 0)]]);
+}
+
+#[test]
+fn offline_issue_without_lots_is_booked_in_a_shortage() {
+    let mut valley = create_valley();
+    valley.enable_offline_counter("home_depot");
+    valley.apply_request(HOME_DEPOT, crate::fixture::create_lot_receive("A", Some("2030-01-31")));
+    let fields = json!({"item": "amoxicillin", "occurred_on": valley.fixture.get_date(0), "offline_tag": "1-0"});
+    valley.queue_entry(HOME_DEPOT, valley.fixture.resolve_request(merge_fields(create_issue(2, 14), fields)));
+    assert_eq!(list_markers(&valley.commit_queue(HOME_DEPOT)), [MovementKind::Shortage]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a moved household waits for its silent former home")]
+fn moved_household_collects_while_its_former_home_is_silent() {
+    let mut valley = create_valley();
+    valley.enable_offline_counter("home_depot");
+    valley.update_card(2, json!({"home_depot": OTHER_DEPOT}));
+    valley.queue_request(OTHER_DEPOT, create_issue(2, 100));
+    let code = valley.commit_last_entry(OTHER_DEPOT);
+    assert_eq!(code, "applied", "known bug: a moved household waits for its silent former home");
+}

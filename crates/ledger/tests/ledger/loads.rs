@@ -332,3 +332,25 @@ fn return_of_a_remainder_asks_behind_the_senders_count() {
     let request = json!({"kind": "return", "waybill": 0});
     assert_eq!(valley.list_answered_stocks(1, &request, "counted_reversal"), [99_502, 99_504]);
 }
+
+#[test]
+#[should_panic(expected = "known bug: a sender's false answer lowers a departed depot's stock")]
+fn false_answer_of_a_sender_leaves_the_stock_of_a_departed_receiver() {
+    let mut valley = create_valley();
+    // The load has never arrived.
+    valley.apply_request(0, create_open_count(100_000));
+    valley.fixture.suspend_depots(&[0]).unwrap();
+    valley.apply_request(1, valley.add_answer(1, create_reverse(0), "counted_by_receiver", 0));
+    assert_eq!(valley.get_rice(0), 100_000, "known bug: a sender's false answer lowers a departed depot's stock");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a moved load comes back only after a count")]
+fn load_that_officers_have_moved_comes_back_at_once() {
+    let mut valley = create_valley();
+    valley.apply_request(0, create_open_count(100_500));
+    valley.fixture.suspend_depots(&[0]).unwrap();
+    valley.move_stock(0, 2, Value::Null).unwrap();
+    let request = valley.add_answer(1, create_reverse(0), "counted_by_receiver", 0);
+    assert!(valley.prepare_entry(1, &request).is_ok(), "known bug: a moved load comes back only after a count");
+}

@@ -141,3 +141,17 @@ fn malformed_requests_name_their_cause() {
     fixture.assert_rejected(0, create_request(5, Some(0)), "invalid_counterparty");
     assert_eq!(fixture.resolve_request(create_request(2500, Some(100))).as_bytes().len(), 5);
 }
+
+#[test]
+fn load_that_turns_up_passes_its_replacement_to_a_request_that_preceded_that() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_request(100, None));
+    fixture.assert_applied(0, create_request(60, None));
+    let waybill = fixture.assert_applied(1, create_transfer(100, 0));
+    let loss = json!({"kind": "confirm", "counterparty": 1, "waybill": waybill, "lines": [], "loss_reason": "stolen"});
+    let sequence = fixture.assert_applied(0, loss);
+    fixture.assert_applied(1, create_transfer(100, 0));
+    fixture.assert_applied(0, create_request(30, None));
+    fixture.assert_applied(0, create_reverse(sequence));
+    assert_eq!(list_remainders(&fixture), [0, 0, 30]);
+}

@@ -67,6 +67,9 @@ pub struct Answers {
     /// Whether the receiver's count included a load that is returned or reversed
     #[arg(long, value_name = "true|false")]
     pub is_counted_by_receiver: Option<bool>,
+    /// How many of the splits and merges in question preceded the handover on LINE, as the question prints it
+    #[arg(long, value_name = "LINE=NUMBER,...", value_delimiter = ',', value_parser = parse_pair)]
+    pub earlier_move_counts: Vec<(u64, u64)>,
     /// The answer to the question for today's date, as that question prints it
     #[arg(long, value_name = "TEXT")]
     pub current_date: Option<String>,

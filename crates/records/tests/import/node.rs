@@ -165,6 +165,23 @@ impl Node {
         self.state.report_date(parse_date(&date.to_string()));
     }
 
+    /// Officers allow registration through depot 1.
+    pub fn enable_registration(&mut self) {
+        let (view, chain_id) = (self.state.ledger.get_admin_view(), self.state.ledger.chain_id());
+        let operation =
+            serde_json::from_value(serde_json::json!({"update": {"set_registration": {"is_enabled": true}}}));
+        let proposal =
+            slotledger_ledger::Proposal { nonce: view.next_nonce, effective_height: 0, operation: operation.unwrap() };
+        let key = SecretKey::from_seed(&[4; 32]);
+        let signature =
+            (key.public_key(), slotledger_crypto::Scheme::bls().sign(&key, &proposal.get_message(&chain_id)));
+        for request in
+            proposal.attach_signatures(&chain_id, &view.officers, &[signature]).unwrap().to_requests().unwrap()
+        {
+            self.send_load(serde_json::json!(request));
+        }
+    }
+
     /// Returns the stock of `item` less its opening stock.
     pub fn get_change(&self, item: &str) -> i64 {
         let index = self.state.ledger.catalog().find_item(item).unwrap();

@@ -401,3 +401,18 @@ fn each_line_of_a_scanned_basket_has_its_own_link() {
     node.assert_asked(file, "", "matching_rows", "may be entry 0 ");
     node.assert_booked(file, SKIP, &[]);
 }
+
+#[test]
+fn each_row_on_the_day_of_a_split_is_asked_which_came_first() {
+    let mut node = Node::new();
+    node.enable_registration();
+    node.type_entry(json!({"kind": "register", "household": 17, "size": 6}));
+    node.type_entry(json!({"kind": "split_household", "household": 17, "new_card": 18, "size": 4}));
+    let date = node.get_date();
+    let file = format!("date,kind,item,quantity,household\n{date},issue,rice,300,17\n{date},issue,oil,100,17\n");
+    node.assert_asked(&file, "", "household_change", "line 2");
+    node.assert_asked(&file, "--earlier-move-counts 2=0", "household_change", "line 3");
+    node.assert_asked(&file, "--earlier-move-counts 2=1,3=1", "rejected_rows", "line 2");
+    node.import_file(&file, "--earlier-move-counts 2=0,3=1").unwrap();
+    assert_eq!(node.get_change("rice"), -300);
+}

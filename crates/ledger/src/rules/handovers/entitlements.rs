@@ -7,7 +7,7 @@ use crate::{
         Executor,
         registration::{Family, Stage},
     },
-    state::{ChangeId, Household, HouseholdHold, ReplacedLimit, ReplacedLimits, SizeChange, SizeChanges},
+    state::{ChangeId, Household, HouseholdHold, ReopenedCard, ReplacedLimit, ReplacedLimits, SizeChange, SizeChanges},
 };
 
 /// The number of changes of one household's size, and of one item's limit, that the state keeps.
@@ -72,29 +72,41 @@ impl Executor<'_> {
     ) -> u64 {
         // An undoing leaves its new card unregistered, which otherwise means one person.
         let changes = Vec::from_iter(self.iter_changes(first_card));
-        let is_emptied = changes.last().is_some_and(|(_, change, _)| change.empties_household(first_card));
+        let reopening_id = self.transaction.get(first_card).map_or(0, |ReopenedCard(first_id)| first_id);
+        let is_emptied =
+            changes.last().is_some_and(|&(id, it, _)| it.empties_household(first_card) && id >= reopening_id);
         let present_size = if is_emptied && !household.is_registered() { 0 } else { household.get_size() };
-        let mut size = i64::from(present_size);
+        let (mut size, mut end_height) = (i64::from(present_size), u64::MAX);
         for (id, change, _) in changes.into_iter().rev() {
             if id >= end_id || self.get_change_date(&change) >= end_date {
+                // The card may have passed to other persons since.
+                if self.has_version_5_rules() && change.is_undoing() && change.empties_household(first_card) {
+                    (size, end_height) = (0, change.height);
+                }
                 size += i64::from(change.size) * if change.target == first_card { -1 } else { 1 };
                 // Persons who go back to a suspended household do not raise its size.
                 size = if present_size == 0 { size.max(0) } else { size };
             }
         }
-        size -= self.sum_size_growth(first_card, later_changes, end_date);
+        size -= self.sum_size_growth(first_card, later_changes, (end_date, end_height));
         size.clamp(0, u8::MAX.into()).unsigned_abs()
     }
 
     /// Returns by how much officers have changed the size of the household with `first_card` since it was greatest between
-    /// the handover and `end_date`.
-    fn sum_size_growth(&self, first_card: CardNumber, later_changes: LaterChanges, end_date: Date) -> i64 {
+    /// the handover and `end_date`. The changes from `end_height` on concern other persons.
+    fn sum_size_growth(
+        &self,
+        first_card: CardNumber,
+        later_changes: LaterChanges,
+        (end_date, end_height): (Date, u64),
+    ) -> i64 {
         let SizeChanges(changes) = self.transaction.get(first_card).unwrap_or_default();
         // Rule version 4 recorded the changes only in the depot's hold.
         let hold = self.transaction.get::<HouseholdHold>((first_card, self.depot));
         let held_changes = hold.into_iter().flat_map(|hold| hold.size_changes);
         let first_height = changes.first().map_or(u32::MAX, |change| change.notice.height);
-        let changes = Vec::from_iter(held_changes.filter(|it| it.notice.height < first_height).chain(changes));
+        let changes = held_changes.filter(|it| it.notice.height < first_height).chain(changes);
+        let changes = Vec::from_iter(changes.filter(|it| u64::from(it.notice.height) < end_height));
         let get_date = |change: &SizeChange| self.settings.correct_recorded_date(change.notice.date, change.epoch);
         let is_later = |change: &SizeChange| match later_changes {
             LaterChanges::AboveHeight(height) => change.notice.height > height,

@@ -67,6 +67,9 @@ impl Executor<'_> {
         let remove_line = |executor: &mut Self| executor.remove_given_stock(line, MovementKind::Issue, date);
         let parcels = match remove_line(self) {
             Err(Rejection::InsufficientStock(available)) => {
+                // A basket names no lots if it drew too many for one entry.
+                let last_lot = self.find_last_lot(line.item).filter(|_| self.has_version_5_rules());
+                let line = &Line { lot: line.lot.clone().or(last_lot.map(|lot| lot.code)), ..line.clone() };
                 self.require_lot_if_tracked(line)?;
                 let create_lot = |code: &_| Lot { code: Clone::clone(code), expires_on: date };
                 let lot =

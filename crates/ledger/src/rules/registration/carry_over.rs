@@ -1,5 +1,7 @@
 //! The part of a household's collections that follows the persons who leave it, and the order of collections and moves.
 
+use std::collections::BTreeMap;
+
 use super::family::Family;
 use crate::{
     CardNumber, Date, ItemIndex,
@@ -46,6 +48,31 @@ impl Executor<'_> {
         let first_card = household.first_card.filter(|&card| self.iter_changes(card).next().is_some())?;
         let family = self.load_family((first_card, household), item, date, Date::MAX)?;
         (!family.moves.is_empty()).then_some((first_card, family))
+    }
+
+    /// Returns the standing usages of other households in which present members of the one with `first_card` may have had a
+    /// part, each with its household's present card.
+    pub fn list_brought_usages(&self, first_card: CardNumber) -> Vec<(CardNumber, Usage)> {
+        // By first card, the last move by which persons have left a household on their way.
+        let mut departures = BTreeMap::<CardNumber, (ChangeId, MemberChange)>::new();
+        let mut undone_ids = Vec::new();
+        for (id, change) in self.list_family_changes(first_card, Date::default(), true).into_iter().rev() {
+            let Some(departure) = change.departure else { continue };
+            let is_on_way = change.target == first_card || departures.contains_key(&change.target);
+            undone_ids.extend(departure.undone_id);
+            // Persons who go back from a merge leave its collections behind.
+            let is_standing = !undone_ids.contains(&id) && (!change.is_undoing() || departure.remaining_size == 0);
+            if is_on_way && is_standing && departure.source != first_card {
+                departures.entry(departure.source).or_insert((id, change));
+            }
+        }
+        let mut usages = Vec::new();
+        for (source, (id, change)) in departures {
+            let Some((card, household)) = self.find_former_holder(source) else { continue };
+            let is_brought = |usage: &Usage| usage.quantity > 0 && self.precedes_change(source, usage, (id, &change));
+            usages.extend(household.usages.into_iter().filter(is_brought).map(|usage| (card, usage)));
+        }
+        usages
     }
 
     /// Returns the number of persons who have left `household` from `date` on.

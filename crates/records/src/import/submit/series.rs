@@ -122,6 +122,7 @@ pub fn prepare_series<E>(
                 _ if is_about_returned_load(step, &question) => {
                     questions.push((step, Question { code: "counted_by_receiver".to_owned(), ..question }))
                 }
+                "household_change" => questions.push((step, ask_about_move(step, question, answers))),
                 "lot" => add_error(format!("{} Name it in a column lot.", question.text)),
                 _ => questions.push((step, question)),
             },
@@ -153,6 +154,11 @@ fn is_about_returned_load(step: &Step, question: &Question) -> bool {
 
 /// Adds to `request` what `answers` say to `question`. Returns whether that changed it.
 fn add_answer(request: &mut EntryRequest, question: &Question, step: &Step, answers: &Answers) -> bool {
+    if question.code == "household_change" {
+        let count = answers.earlier_move_counts.iter().find(|&&(line, _)| Some(line) == step.line);
+        request.earlier_move_count = count.map(|&(_, count)| count.try_into().unwrap_or(u8::MAX));
+        return count.is_some();
+    }
     let listed_answer = match question.code.as_str() {
         "newer_count" => Some(answers.is_newer_count),
         _ => is_about_returned_load(step, question).then_some(answers.is_counted_by_receiver),
@@ -179,6 +185,15 @@ fn add_answer(request: &mut EntryRequest, question: &Question, step: &Step, answ
     let is_new = field.is_none() && answer.is_some();
     *field = field.or(answer);
     is_new
+}
+
+/// Returns the node's `question` about the handover of `step`, with answers that add to the earlier ones for other lines.
+fn ask_about_move(step: &Step, question: Question, answers: &Answers) -> Question {
+    let new_answers = question.answers.into_iter().zip(0..).map(|(answer, count)| {
+        let counts = answers.earlier_move_counts.iter().copied().chain(step.line.zip(Some(count)));
+        Answer::new(answer.label, json!({"earlier_move_counts": Vec::from_iter(counts)}))
+    });
+    Question::new(&question.code, format!("{}: {}", step.describe(), question.text), new_answers)
 }
 
 /// Returns one question for all of `questions` that have the answers of the first.

@@ -1,0 +1,10 @@
+# Two open bugs when a sender takes back a load from a departed depot
+
+Found by review. Both have a test in `loads` that is expected to fail.
+
+**A false answer lowers the departed depot's stock.** The sender states whether the receiver's last count included the load. Take two runs in which a depot counts 100,000 kg with a waybill of 500 kg open, and is then suspended.
+In one the load had arrived, and 500 kg of other goods were missing; in the other it had not arrived. The ledger is equal in both, and the same entry is true in the first and false in the second.
+A rule that ignores the answer leaves 500 kg too much in the first run. So only a second witness could decide, such as a new operation for officers. The harm is at most the waybills that were open at the depot's last count, and a count corrects it.
+
+**After `move-stock`, the return waits for a count at the destination.** The load is then in a member's stock. Taking it from there on the sender's word would give the false answer above power over a member.
+Booking the return without that shows the goods at two depots until the count. The refusal is the only one of the three that gives no wrong stock, and it names the count that ends it.
