@@ -96,12 +96,14 @@ impl<'a> Ring<'a> {
 
 #[test]
 fn depot_behind_one_gateway_commits_within_the_deadline() {
-    for (node_count, has_load) in [4, 7, 10, 13, 18, 24].into_iter().flat_map(|count| [(count, false), (count, true)]) {
+    for (node_count, has_load) in
+        [4, 7, 10, 13, 18, 24, 40].into_iter().flat_map(|count| [(count, false), (count, true)])
+    {
         let (scenario, depot) = (create_idle_scenario(node_count, Vec::new()), node_count as NodeIndex - 1);
         let (mut ring, context) = (Ring::start(&scenario, 0, &[], 1), format!("{node_count} nodes, load {has_load}"));
         ring.hide_node(depot, 1..2);
         ring.has_load = has_load;
-        ring.play_until(90);
+        ring.play_until(150);
         (0..3).for_each(|_| ring.assert_commit(depot, &context));
     }
 }
@@ -191,6 +193,26 @@ fn wiped_founders_catch_up_from_the_depots_of_a_wave() {
         ring.play_until(WIPE_S + 10);
         assert!(ring.wait_until(400, |ring| (0..7).all(|node| ring.is_ready(node))), "seed {seed}");
         ring.assert_commit(6, &format!("seed {seed}"));
+    }
+}
+
+/// In the ring of the genesis, the four founders would fill every owner window.
+#[test]
+fn wiped_founders_do_not_keep_an_intact_quorum_from_resuming_after_a_power_cut() {
+    const CUT_S: i64 = 200;
+    for (seed, node_count) in (0..).zip([13, 16, 16, 20, 24]) {
+        let faults = vec![
+            create_fault(FaultKind::Crash, &Vec::from_iter(4..node_count), 0, 40),
+            create_fault(FaultKind::Crash, &Vec::from_iter(0..node_count), CUT_S, CUT_S + 5),
+            create_fault(FaultKind::Wipe, &[0, 1, 2, 3], CUT_S, CUT_S + 5),
+        ];
+        let (scenario, added_count) = (create_idle_scenario(node_count.into(), faults), usize::from(node_count) - 4);
+        let mut ring = Ring::start(&scenario, added_count, &[(20, Change::AddDepots(added_count))], seed);
+        ring.play_until(CUT_S - 1);
+        assert!(ring.is_ready(node_count - 1), "seed {seed}");
+        ring.play_until(CUT_S + 6);
+        ring.assert_ready_within(120, node_count - 1, &format!("seed {seed}"));
+        assert!(ring.wait_until(CUT_S + 90, |ring| (0..4).all(|node| ring.is_ready(node))), "seed {seed}");
     }
 }
 

@@ -24,6 +24,7 @@ const MIN_MEMBER_COUNT: usize = 4;
 const WAVE_S: i64 = 20;
 /// Faults and the other changes start in this range, and the faults end in it.
 const FAULT_PHASE_S: Range<i64> = 40..240;
+const POWER_CUT_S: Range<i64> = 500..505;
 const DEADLINE_S: i64 = 45;
 /// A node catches up within the time that it has missed and this margin.
 const CATCH_UP_MARGIN_S: i64 = 30;
@@ -81,6 +82,13 @@ pub fn draw_case(seed: u64, rng: &mut impl Rng) -> Case {
             }
             _ => deaf_periods_s.push((nodes[0], period_s)),
         }
+    }
+    if has_wave && changes.len() == 1 && rng.random_ratio(1, 3) {
+        // Long after the wave has entered, up to f founders come back from a power cut with the ring of the genesis.
+        let founders = (1..founder_count as NodeIndex).chain([0]).filter(|node| !gateways.contains(node));
+        let spare_count = (node_count - 1) / 3 - remote_nodes.len().min((node_count - 1) / 3);
+        faults.push(create_fault(FaultKind::Crash, all_nodes, POWER_CUT_S));
+        faults.push(create_fault(FaultKind::Wipe, founders.take(spare_count).collect(), POWER_CUT_S));
     }
     let coordinator_count = if rng.random() { rng.random_range(1..=3) } else { 0 };
     let scenario = Scenario {
