@@ -143,9 +143,13 @@ impl Committee {
     /// and a quarter of the faults that it tolerates, but at least `min_margin` of them, so that the next restart of a
     /// node stalls nothing.
     pub fn count_required_ready(&self, min_margin: usize) -> usize {
-        let member_count = self.get_link_depots().len();
-        let max_faulty = count_max_faulty(member_count);
-        count_quorum(member_count) + (max_faulty / 4).max(min_margin.min(max_faulty))
+        let max_faulty = count_max_faulty(self.get_link_depots().len());
+        self.count_wave_quorum() + (max_faulty / 4).max(min_margin.min(max_faulty))
+    }
+
+    /// Returns the quorum after the joining depots have entered.
+    pub fn count_wave_quorum(&self) -> usize {
+        count_quorum(self.get_link_depots().len())
     }
 
     /// Returns `depot`'s share of spare airtime relative to other depots, or 0 if it is not a member.

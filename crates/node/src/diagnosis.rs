@@ -161,8 +161,9 @@ pub(crate) fn describe_local_cause(status: &Status, height: u64) -> Option<Strin
         }
         None if !status.is_disk_lost => return None,
         None if status.state == State::Joining => {
-            "This node never counts as ready, because its data directory was emptied or its key's files are copies. If \
-             the wave needs it, create a new key on this machine, and have officers install it with replace-key."
+            "This node's data directory was emptied or its key's files are copies, so it counts as ready only once the \
+             other depots make the new quorum. If they cannot, create a new key on this machine, and have officers \
+             install it with replace-key."
                 .into()
         }
         None if status.voted_height > height + 1 => {

@@ -143,6 +143,25 @@ fn added_depot_that_hears_no_founder_catches_up_once_its_wave_has_entered() {
     }
 }
 
+/// The margin of this wave needs the depot, and its quorum does not.
+#[test]
+fn wave_enters_although_its_depot_has_lost_its_disk() {
+    let scenario = create_idle_scenario(5, vec![create_fault(FaultKind::Wipe, &[4], 0, 40)]);
+    let mut ring = Ring::start(&scenario, 1, &[(20, Change::AddDepots(1))], 1);
+    ring.play_until(41);
+    assert!(ring.simulation.get_status(4).unwrap().0.is_disk_lost);
+    ring.assert_ready_within(120, 4, "the wave of one");
+}
+
+#[test]
+fn wave_whose_quorum_needs_depots_with_lost_disks_stalls_nothing() {
+    let scenario = create_idle_scenario(7, vec![create_fault(FaultKind::Wipe, &[4, 5, 6], 0, 40)]);
+    let mut ring = Ring::start(&scenario, 3, &[(20, Change::AddDepots(3))], 1);
+    ring.play_until(200);
+    assert_eq!(ring.simulation.get_ledger(0).unwrap().committee().joining_depots().len(), 3);
+    ring.assert_commit(1, "the founders");
+}
+
 /// The ledger falls idle at each of four consecutive heights.
 #[test]
 fn entry_commits_on_an_idle_ledger_after_its_depot_has_left_grants_unused() {

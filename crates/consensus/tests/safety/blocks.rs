@@ -44,6 +44,24 @@ fn the_largest_valid_block_fits_in_a_segment() {
     assert!(encoder.is_some(), "the segment has {} bytes", segment.len());
 }
 
+/// Allocations stand in for the work, which no clock measures on a loaded host.
+#[test]
+fn a_block_with_a_forged_signature_is_not_executed() {
+    let script = Script::new();
+    let ledger = script.get_ledger();
+    let block = Script::execute_batch(&ledger, LEADER, (0..500).map(create_issue).collect());
+    let count_allocations = |signatures, is_valid| {
+        let motion = Motion::Notarize(1, Body { signatures, ..script.create_body(&block) });
+        let (proposal, view) =
+            (Proposal { height: 2, lease: Lease::default(), motion }, script.host.node.chain().view());
+        let evaluate = || assert_eq!(Ballot::evaluate(view, &script.host.scheme, [0; 8], &proposal).is_ok(), is_valid);
+        allocation_counter::measure(evaluate).count_total
+    };
+    let forged_count = count_allocations(Some(Votes(script.sign_aggregate(&[LEADER], b"forged"))), false);
+    let execution_count = allocation_counter::measure(|| drop(ledger.execute(&block.block))).count_total;
+    assert!(forged_count + execution_count / 2 < count_allocations(None, true), "{forged_count}, {execution_count}");
+}
+
 #[test]
 fn a_node_asks_for_a_block_whose_hash_prefix_equals_that_of_its_own() {
     let mut script = Script::new();

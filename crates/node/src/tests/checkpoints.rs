@@ -113,6 +113,18 @@ fn base_is_never_pruned_and_its_damage_is_reported() {
 }
 
 #[test]
+fn node_with_a_gap_starts_and_serves_its_base_after_all_caches_were_deleted() {
+    let depot = create_depot_with_gap();
+    let expected_root = open_storage(&depot).unwrap().ledger.state_root();
+    for name in list_checkpoint_files(&depot).into_iter().chain(["state.snapshot".into()]) {
+        _ = fs::remove_file(depot.config.data_dir.join(name));
+    }
+    assert!(list_checkpoint_files(&depot).is_empty());
+    let storage = open_storage(&depot).unwrap();
+    assert_eq!((storage.ledger.state_root(), storage.checkpoints.list_latest()[0].height()), (expected_root, 3));
+}
+
+#[test]
 fn file_of_version_1_is_converted_once_and_served_in_the_current_format() {
     let depot = create_depot_with_gap();
     let (root, old_stream) =

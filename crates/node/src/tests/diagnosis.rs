@@ -31,6 +31,19 @@ fn outage_names_the_missing_depots_and_never_claims_that_entries_commit() {
 }
 
 #[test]
+fn no_depot_is_proposed_as_absent_while_the_signature_of_a_running_one_is_missing() {
+    let reply = RunningNode::start(&Depot::new().config).send_get("/v1/status").json;
+    let mut status: NodeStatus = serde_json::from_value(reply).unwrap();
+    for (heard_nodes, awaited_depots, expected) in
+        [(vec![1], vec![0, 2, 3], false), (vec![0, 1, 2], vec![2, 3], false), (vec![0, 1, 2], vec![3], true)]
+    {
+        (status.core.heard_nodes, status.core.awaited_depots) = (heard_nodes, awaited_depots);
+        let explanation = explain_state(Some(State::NoQuorum), &status, None);
+        assert_eq!(explanation.contains("--absent"), expected, "{explanation}");
+    }
+}
+
+#[test]
 fn deaf_evicted_and_incompatible_depots_are_named_instead_of_jamming() {
     let mut depot = Depot::new();
     let reply = RunningNode::start(&depot.config).send_get("/v1/status").json;

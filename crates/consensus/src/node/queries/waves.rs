@@ -30,7 +30,8 @@ impl Node {
             && ledger.get_next_sequence(index) == 0
     }
 
-    /// Returns the depots that could vote at once if the wave entered now, or none while no wave is joining.
+    /// Returns the depots that could vote at once if the wave entered now, or none while no wave is joining. If those make
+    /// its quorum, they commit the boot entries of the joining depots with a lost disk, which are then ready too.
     pub(in crate::node) fn list_ready_depots(&self, now: LocalTime) -> NodeSet {
         let committee = self.chain.ledger().committee();
         if committee.joining_depots().is_empty() {
@@ -43,16 +44,20 @@ impl Node {
             let min_position = Position::Chain(peer.progress.report_height().saturating_sub(MAX_READY_LAG_BLOCKS));
             let is_level = !peer.progress.is_lagging()
                 || matches!(peer.progress.position(), Some(position @ Position::Chain(_)) if position >= min_position);
-            let is_healthy = peer
-                .progress
-                .profile()
-                .map(|it| !it.is_disk_lost && !it.is_deaf && it.divergence == DivergenceState::None);
+            let is_healthy = peer.progress.profile().map(|it| !it.is_deaf && it.divergence == DivergenceState::None);
             // Any holder of the link key can forge another depot's frames, except for its beacons.
             let is_proven =
                 committee.members().contains(depot) || is_healthy.is_some() && self.link.has_current_beacon(depot);
             depot == self.signer.index
                 || peer.link.heard_slot() >= Some(min_slot) && is_level && is_healthy != Some(false) && is_proven
         };
-        committee.get_link_depots().iter().filter(is_ready).collect()
+        let depots: NodeSet = committee.get_link_depots().iter().filter(is_ready).collect();
+        let lost_depots =
+            self.grid.peers.filter_nodes(depots, |peer| peer.progress.profile().is_some_and(|it| it.is_disk_lost));
+        let voters = depots.difference(&lost_depots);
+        match voters.len() >= committee.count_wave_quorum() {
+            true => voters.union(&lost_depots.intersection(&committee.joining_depots())),
+            false => voters,
+        }
     }
 }
