@@ -8,6 +8,10 @@ use crate::time::{SECOND_US, SLOT_US};
 const MIN_RECENT_US: i64 = 3 * SECOND_US;
 /// In a ring of any size, the symbols of this many relays seldom suffice to decode a plan.
 const MIN_GATEWAY_LIMIT: usize = 6;
+/// A ring is *sparse* if it has this many times as many slots as depots with the link key.
+const SPARSE_RING_FACTOR: usize = 4;
+/// The members of a sparse ring together send one further beacon in this many slots.
+const SPARE_BEACON_INTERVAL_SLOTS: u32 = 5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Membership {
@@ -18,6 +22,8 @@ pub struct Membership {
     pub max_faulty: usize,
     /// A member is *recent* for this long after it was heard: one rotation, or longer in a small ring.
     pub recent_us: i64,
+    /// Whether the members send further beacons in the empty slots (rule T13).
+    pub is_sparse: bool,
 }
 
 impl Membership {
@@ -27,6 +33,7 @@ impl Membership {
             joining_depots: committee.joining_depots(),
             max_faulty: committee.max_faulty().max(1),
             recent_us: MIN_RECENT_US.max(committee.node_count() as i64 * SLOT_US),
+            is_sparse: SPARSE_RING_FACTOR * committee.get_link_depots().len() <= committee.node_count(),
         }
     }
 
@@ -40,6 +47,17 @@ impl Membership {
     /// Returns the most well-connected members that a node can hear and still need a backbone (rule T10).
     pub fn get_max_gateway_count(&self) -> usize {
         (self.max_faulty / 4).max(MIN_GATEWAY_LIMIT)
+    }
+
+    /// Returns the member whose turn for a further beacon is `slot`, if the ring is sparse (rule T13).
+    pub fn find_spare_beacon_sender(&self, slot: u32) -> Option<NodeIndex> {
+        let is_due = self.is_sparse && slot.is_multiple_of(SPARE_BEACON_INTERVAL_SLOTS);
+        is_due.then(|| self.members.iter().nth((slot / SPARE_BEACON_INTERVAL_SLOTS) as usize % self.members.len()))?
+    }
+
+    /// Returns the time in which each member gives the others about one sample.
+    pub fn get_sample_interval_us(&self) -> i64 {
+        self.members.len() as i64 * SLOT_US * if self.is_sparse { SPARE_BEACON_INTERVAL_SLOTS.into() } else { 1 }
     }
 
     pub fn is_majority(&self, member_count: usize) -> bool {

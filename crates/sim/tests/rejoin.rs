@@ -345,7 +345,6 @@ fn four_members_of_300_depots_resume_within_a_minute_of_a_power_cut() {
 
 /// The other members keep running; see `journal/bug-sparse-ring-restart.md`.
 #[test]
-#[should_panic(expected = "known bug: one member of a sparse ring restarts late")]
 fn one_of_four_members_of_150_depots_recovers_within_a_minute_of_its_restart() {
     let others = Vec::from_iter(4..150);
     let faults = vec![create_fault(FaultKind::Crash, &others, 60, 999), create_fault(FaultKind::Crash, &[1], 200, 205)];
@@ -359,16 +358,11 @@ fn one_of_four_members_of_150_depots_recovers_within_a_minute_of_its_restart() {
         })
     };
     let durations_s = Vec::from_iter((24..36).map(measure_restart_s));
-    assert!(durations_s.iter().all(Option::is_some), "{durations_s:?}");
-    assert!(
-        durations_s.iter().all(|&duration_s| duration_s < Some(60)),
-        "known bug: one member of a sparse ring restarts late: {durations_s:?}"
-    );
+    assert!(durations_s.iter().all(|duration_s| duration_s.is_some_and(|it| it < 60)), "{durations_s:?}");
 }
 
 /// Each depot submits entries, and the leader's receiver fails for 90 s; see `journal/bug-sparse-ring-restart.md`.
 #[test]
-#[should_panic(expected = "known bug: a deaf member of a sparse ring stalls the ledger")]
 fn four_members_of_150_depots_replace_a_deaf_leader_within_the_deadline() {
     let mut scenario =
         create_quiet_scenario(150, 999, vec![create_fault(FaultKind::Crash, &Vec::from_iter(4..150), 60, 999)]);
@@ -385,9 +379,7 @@ fn four_members_of_150_depots_replace_a_deaf_leader_within_the_deadline() {
         stalls_s.max().unwrap()
     };
     let stalls_s = Vec::from_iter((0..12).map(measure_longest_stall_s));
-    let late_stalls_s = Vec::from_iter(stalls_s.iter().filter(|&&stall_s| stall_s >= 45));
-    assert!(matches!(late_stalls_s[..], [] | [45..50]), "{stalls_s:?}");
-    assert!(late_stalls_s.is_empty(), "known bug: a deaf member of a sparse ring stalls the ledger: {stalls_s:?}");
+    assert!(stalls_s.iter().all(|&stall_s| stall_s < 45), "{stalls_s:?}");
 }
 
 #[test]
@@ -589,14 +581,15 @@ fn measure_height_collection_s(strategy: Strategy, seed: u64) -> Option<i64> {
     })
 }
 
-/// See `journal/height-challenges.md`.
+/// Any change of the protocol moves the misses; see `journal/height-challenges.md`.
 #[test]
 #[should_panic(expected = "known bug: forged challenges delay the signed heights")]
 fn signed_heights_cross_a_ridge_within_three_minutes_under_false_challenges() {
-    let durations_s = [3, 7].map(|seed| measure_height_collection_s(Strategy::FalseChallenges, seed));
-    assert!(durations_s.iter().all(Option::is_some), "{durations_s:?}");
-    assert!(
-        durations_s.iter().all(|&duration_s| duration_s <= Some(180)),
-        "known bug: forged challenges delay the signed heights: {durations_s:?}"
-    );
+    for seed in 0..24 {
+        let duration_s = measure_height_collection_s(Strategy::FalseChallenges, seed).expect("the signatures arrive");
+        assert!(
+            duration_s <= 180,
+            "known bug: forged challenges delay the signed heights: {duration_s} s, seed {seed}"
+        );
+    }
 }
