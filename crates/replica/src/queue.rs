@@ -52,6 +52,8 @@ pub(crate) struct SubmissionQueue {
     /// Once the node has recovered, only a block or a checkpoint removes an entry, so it is valid for its height.
     preview: Option<QueuePreview>,
     is_preview_reusable: bool,
+    /// The index of the stored entries that counts have read, and the store's gaps at that time.
+    pub history_index: std::sync::Arc<std::sync::Mutex<(slotledger_ledger::HistoryIndex, Vec<crate::records::Gap>)>>,
     /// Only a block or a checkpoint removes an entry of a client, so it is valid for its height and date.
     offline_preview: Option<OfflinePreview>,
 }

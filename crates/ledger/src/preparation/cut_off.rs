@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use serde_json::json;
 
 use super::{
-    DepotHistory, PastEntry, Preparation, PrepareError,
+    DepotHistory, PastEntry, Preparation, PrepareError, Selection,
     history::SearchEnd,
     wording::{describe_entry, describe_goods, name_goods},
 };
@@ -106,7 +106,9 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             |date| counted_on.is_some_and(|it| date < it || (date == it || is_before_start) && end_sequence.is_none());
         let mut uncertain_end_sequence = may_precede_count(today).then(|| self.ledger.get_next_sequence(self.depot));
         let mut has_foreign_entry = false;
-        let search_end = self.visit_history(committed_end, |entry| {
+        // Of an entry that moves other goods, this may use only what `Selection` compares.
+        let selection = Selection::new(line, end_sequence);
+        let search_end = self.visit_selected_history(committed_end, Some(&selection), |entry| {
             if end_sequence.map_or(Some(entry.date) < counted_on, |end_sequence| entry.sequence < end_sequence) {
                 preceding_entry = Some((entry.sequence, entry.get_acceptance_date()));
                 return ControlFlow::Break(());

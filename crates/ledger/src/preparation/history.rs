@@ -4,11 +4,11 @@ use std::{convert::Infallible, ops::ControlFlow};
 
 use slotledger_crypto::NodeIndex;
 
-use super::{Preparation, PrepareError};
+use super::{Preparation, PrepareError, Selection};
 use crate::{Block, Date, EncodedEntry, Entry, Execution, Line, Movement, MovementKind};
 
 /// Bounds the time and memory of one request.
-const MAX_VISITED_ENTRIES: usize = 50_000;
+pub(super) const MAX_VISITED_ENTRIES: usize = 50_000;
 
 /// One of a depot's entries.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,6 +56,16 @@ pub trait DepotHistory {
         end_sequence: u64,
         visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
     ) -> Result<bool, Self::Error>;
+
+    /// As [`Self::visit_entries`], but may omit the entries that `selection` does not need.
+    fn visit_selected_entries(
+        &self,
+        end_sequence: u64,
+        _selection: &Selection,
+        visit: &mut dyn FnMut(PastEntry) -> ControlFlow<()>,
+    ) -> Result<bool, Self::Error> {
+        self.visit_entries(end_sequence, visit)
+    }
 }
 
 /// A complete history, oldest first.
@@ -139,10 +149,20 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
     pub(super) fn visit_history(
         &self,
         end_sequence: u64,
+        visit: impl FnMut(PastEntry) -> ControlFlow<()>,
+    ) -> Result<SearchEnd, PrepareError<H::Error>> {
+        self.visit_selected_history(end_sequence, None, visit)
+    }
+
+    /// As [`Self::visit_history`], but may omit the entries that `selection` does not need.
+    pub(super) fn visit_selected_history(
+        &self,
+        end_sequence: u64,
+        selection: Option<&Selection>,
         mut visit: impl FnMut(PastEntry) -> ControlFlow<()>,
     ) -> Result<SearchEnd, PrepareError<H::Error>> {
         let mut has_effects = true;
-        let search_end = self.visit_stored_entries(end_sequence, |entry| {
+        let search_end = self.visit_selected_entries(end_sequence, selection, |entry| {
             has_effects = entry.has_effects;
             if has_effects { visit(entry) } else { ControlFlow::Break(()) }
         })?;
@@ -153,11 +173,20 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
     pub(super) fn visit_stored_entries(
         &self,
         end_sequence: u64,
+        visit: impl FnMut(PastEntry) -> ControlFlow<()>,
+    ) -> Result<SearchEnd, PrepareError<H::Error>> {
+        self.visit_selected_entries(end_sequence, None, visit)
+    }
+
+    fn visit_selected_entries(
+        &self,
+        end_sequence: u64,
+        selection: Option<&Selection>,
         mut visit: impl FnMut(PastEntry) -> ControlFlow<()>,
     ) -> Result<SearchEnd, PrepareError<H::Error>> {
         let (mut visited_count, mut date) = (0, self.ledger.date());
         let end_sequence = end_sequence.min(self.committed_ledger.get_next_sequence(self.depot));
-        let is_complete = self.history.visit_entries(end_sequence, &mut |mut entry| {
+        let visit_entry = &mut |mut entry: PastEntry| {
             visited_count += 1;
             entry.remove_receiver_movements(self.depot);
             // Officers may have set the date back since.
@@ -167,7 +196,11 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             } else {
                 visit(PastEntry { date, ..entry })
             }
-        });
+        };
+        let is_complete = match selection {
+            Some(selection) => self.history.visit_selected_entries(end_sequence, selection, visit_entry),
+            None => self.history.visit_entries(end_sequence, visit_entry),
+        };
         Ok(match is_complete.map_err(PrepareError::History)? {
             false => SearchEnd::Gap,
             true if visited_count > MAX_VISITED_ENTRIES => SearchEnd::Limit,

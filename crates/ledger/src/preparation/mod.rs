@@ -7,6 +7,7 @@ mod cut_off;
 mod earlier_counts;
 mod handover;
 mod history;
+mod history_index;
 mod movement;
 mod offline;
 mod pending_ids;
@@ -22,6 +23,7 @@ use std::collections::BTreeMap;
 use slotledger_crypto::NodeIndex;
 
 pub use self::history::{Acceptance, DepotHistory, PastEntry};
+pub use self::history_index::{HistoryIndex, Selection};
 pub use self::offline::{OfflinePreview, OfflineRefusal, OfflineVerdict};
 pub use self::queue::QueuePreview;
 pub use self::request_time::RequestTime;

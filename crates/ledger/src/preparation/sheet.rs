@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use super::{DepotHistory, PastEntry, Preparation, PrepareError, cut_off::Window};
+use super::{DepotHistory, PastEntry, Preparation, PrepareError, cut_off::Window, history::SearchEnd};
 use crate::{AfterSequence, Date, Line, Rejection};
 
 impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
@@ -38,19 +38,28 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let Some((first_sequence, pending_entries)) = after_sequence.get_pending_entries() else {
             return Ok(Some(after_sequence.sequence));
         };
-        // The clients' entries from `first_sequence` on, newest first.
-        let mut acceptances = Vec::new();
-        let mut visit = |entry: &PastEntry| {
-            if entry.sequence < first_sequence {
-                return ControlFlow::Break(());
+        // The clients' entries from `first_sequence` on, oldest first. Those of the sheet are among the first.
+        let (mut acceptances, entry_count) = (Vec::new(), pending_entries.entry_count.get() as usize);
+        let (mut start_sequence, committed_end) = (first_sequence, self.committed_ledger.get_next_sequence(self.depot));
+        let get_acceptance = |entry: &PastEntry| (!entry.is_system()).then_some((entry.sequence, entry.acceptance));
+        while start_sequence < committed_end && acceptances.len() < entry_count {
+            let end_sequence = start_sequence + (start_sequence - first_sequence).max(entry_count as u64);
+            let first_index = acceptances.len();
+            let search_end = self.visit_stored_entries(end_sequence, |entry| {
+                if entry.sequence < start_sequence {
+                    return ControlFlow::Break(());
+                }
+                acceptances.extend(get_acceptance(&entry));
+                ControlFlow::Continue(())
+            })?;
+            if search_end == SearchEnd::Limit {
+                return Ok(None);
             }
-            acceptances.extend((!entry.is_system()).then_some((entry.sequence, entry.acceptance)));
-            ControlFlow::Continue(())
-        };
-        if self.queued_entries.iter().rev().try_for_each(&mut visit).is_continue() {
-            self.visit_stored_entries(u64::MAX, |entry| visit(&entry))?;
+            acceptances[first_index..].reverse();
+            start_sequence = end_sequence;
         }
-        Ok(match acceptances.into_iter().nth_back(pending_entries.entry_count.get() as usize - 1) {
+        let queued_entries = self.queued_entries.iter().filter(|entry| entry.sequence >= first_sequence);
+        Ok(match acceptances.into_iter().chain(queued_entries.filter_map(get_acceptance)).nth(entry_count - 1) {
             Some((sequence, Some(it))) if pending_entries.has_last_checksum(it.checksum) => Some(sequence),
             _ => None,
         })
