@@ -114,6 +114,9 @@ pub struct EntryReply {
     /// The number that the entry would have had at its acceptance. A sheet's `after_sequence` counts it by this number.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accepted_sequence: Option<u64>,
+    /// The ledger's date at its acceptance. It precedes `date` if the entry waited through an outage.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accepted_date: Option<Date>,
     /// The ledger's date at the commit. It is null for an entry that release 0.1.0 stored.
     pub date: Option<Date>,
     /// The changes of stock, with the lots that the ledger picked. They are null whenever `date` is.

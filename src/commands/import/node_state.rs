@@ -235,6 +235,7 @@ fn convert_reply(reply: EntryReply, today: Date, catalog: &Catalog) -> Submissio
     };
     let is_plausible = (first_date.subtract_days(MAX_STALL_DAYS)..first_date).contains(&clock_date);
     let submitted_on = if is_plausible { clock_date } else { first_date };
+    let submitted_on = reply.accepted_date.map_or(submitted_on, |date| date.min(submitted_on));
     let source = reply.source.as_deref().and_then(RowSource::parse);
     let local_minutes = ((submitted_unix_ms / 1000) as i64 + catalog.utc_offset.to_seconds()).div_euclid(60);
     let submitted_minutes = (clock_date == date && !has_clock_step).then_some(local_minutes.rem_euclid(24 * 60) as u16);

@@ -48,6 +48,7 @@ pub(super) fn create_reply(
         index: None,
         sequence: None,
         accepted_sequence: None,
+        accepted_date: None,
         date: None,
         movements: None,
         predicted_movements: None,
@@ -81,6 +82,7 @@ pub(super) fn describe_submission(
     let mut reply = EntryReply {
         source: submission.source.clone(),
         accepted_sequence: submission.context.accepted_at.map(|accepted_at| accepted_at.sequence),
+        accepted_date: submission.context.accepted_at.map(|accepted_at| accepted_at.date),
         ticket: submission.ticket,
         submitted_unix_ms: submission.submitted_unix_ms,
         ..create_reply(submission.id.clone().unwrap_or_default(), entry, submitted_by, reading)

@@ -147,6 +147,7 @@ fn counted_ids_name_a_pending_entry_also_after_its_number_has_changed() {
     assert_eq!(post_entry(&cluster.nodes[0], "count", count, 180).json["outcome"], "applied");
     let reply = cluster.nodes[0].send_get("/v1/entries/counted").json;
     assert!(reply["sequence"].as_u64() > reply["accepted_sequence"].as_u64(), "{reply}");
+    assert!(reply["accepted_date"].as_str().is_some_and(|date| Some(date) <= reply["date"].as_str()), "{reply}");
     assert_eq!(cluster.get_stock("rice"), opening_stock + 535);
 }
 

@@ -139,8 +139,9 @@ fn retry_after_a_lost_disk_is_unknown_if_a_pack_took_or_left_the_name_of_its_met
         };
         set_pack(&cluster, pack_sizes[0]);
         let retry = create_retry(create_receipt("rice", "2 t"), 0);
-        let reply = post_entry(&cluster.nodes[0], "a", retry.clone(), 180).json;
-        assert_eq!(reply["outcome"], "applied", "{reply}");
+        // The name of such a pack is refused now, and an earlier release converted it to this quantity.
+        let first_try = create_retry(create_receipt("rice", if pack_sizes[0].is_some() { "50" } else { "2 t" }), 0);
+        assert_eq!(post_entry(&cluster.nodes[0], "a", first_try, 180).json["outcome"], "applied");
         set_pack(&cluster, pack_sizes[1]);
         cluster.replace_first_disk();
         let reply = post_entry(&cluster.nodes[0], "a", retry, 180).json;

@@ -341,3 +341,11 @@ fn a_correction_that_keeps_no_id_of_a_file_of_an_early_release_is_asked_about() 
     node.clone().assert_asked(&create_file("2027-02-08"), "", "unmatched_entries", "entry 0");
     node.assert_booked(&create_file("2027-02-19"), "", &["receive rice 50"]);
 }
+
+#[test]
+fn a_supplier_that_fits_no_entry_is_asked_about() {
+    assert_entries("kind,item,qty,supplier\nreceive,rice,5,\"Lake\nMill\"\n", &["receive rice 5 supplier=Lake Mill"]);
+    let file = format!("kind,item,qty,supplier\nreceive,rice,5,{}\n", "Mill ".repeat(40));
+    assert_entries(&file, &["receive rice 5"]);
+    assert_asked(&file, "the unused cells of column \"supplier\"");
+}

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, LotCode, Quantity, ReasonCode};
+use slotledger_ledger::{Date, EntryKind, EntryRequest, Item, LotCode, MAX_REFERENCE_BYTES, Quantity, ReasonCode};
 use strum::VariantArray;
 
 use super::{
@@ -129,7 +129,10 @@ impl<'a> RowParser<'a> {
             counterparty: self.parse_counterparty(row, kind, messages)?,
             recipient: header.get_cell(row, Column::Recipient).map(str::to_ascii_lowercase),
             lot: header.parse_cell(row, Column::Lot, parse_lot)?,
-            supplier: header.get_cell(row, Column::Supplier).filter(|_| kind == EntryKind::Receive).map(Into::into),
+            supplier: header
+                .get_cell(row, Column::Supplier)
+                .filter(|_| kind == EntryKind::Receive)
+                .and_then(parse_supplier),
             expires_on: header.parse_cell(row, Column::ExpiresOn, |text| parse_expiry(text, expiry_order))?,
             loss_reason: header.parse_cell(row, Column::LossReason, parse_reason)?,
             reason_code: header.parse_cell(row, Column::ReasonCode, parse_reason)?,
@@ -278,10 +281,15 @@ impl<'a> RowParser<'a> {
         let default_date = self.options.date.or(title_date.map(|(date, _)| date));
         if !self.has_date_column(request.kind) {
             self.skip_cell(row, Column::Date, messages);
-            // The time of an undated count is asked about.
+            // The upload only shows that a row is not of today. The time of an undated count is asked about.
             if let Some(name) = self.header.get_upload_column()
                 && default_date.is_none()
                 && request.kind != EntryKind::Count
+                && let Some(depot) = &self.options.depot
+                && self
+                    .header
+                    .parse_cell(row, Column::Date, |text| parse_date(text, None))?
+                    .is_some_and(|it| it < depot.date)
             {
                 return Err(format!(
                     "{name} is the time of the upload, and the goods may have moved earlier; pass --date, or --column \
@@ -380,6 +388,12 @@ impl<'a> RowParser<'a> {
         }
         build_quantity(&number, unit.or(row_unit), item)
     }
+}
+
+/// Returns `text` on one line, unless an entry has no room for it.
+fn parse_supplier(text: &str) -> Option<String> {
+    let name = Vec::from_iter(text.split_whitespace()).join(" ");
+    (name.len() <= MAX_REFERENCE_BYTES && !name.contains(char::is_control)).then_some(name)
 }
 
 fn parse_lot(text: &str) -> Result<LotCode, String> {
