@@ -301,3 +301,18 @@ fn bad_arguments_and_files_name_their_cause() {
     }
     assert!(expect_success(run_command(directory, "completions bash")).contains("--time-scale"));
 }
+
+#[test]
+fn genesis_needs_a_time_zone_unless_the_host_is_on_utc() {
+    let directory = generate_keys();
+    let catalog = include_str!("../deploy/catalog.toml").replace("utc_offset =", "# utc_offset =");
+    fs::write(directory.path().join("catalog.toml"), catalog).unwrap();
+    let command_line = format_create_command("depot-3/node.pub").replace("--json", "");
+    let create_genesis = |time_zone| {
+        create_command(directory.path()).env("TZ", time_zone).args(command_line.split_whitespace()).output().unwrap()
+    };
+    let error = String::from_utf8(create_genesis("LOC-14").stderr).unwrap();
+    assert!(error.contains("utc_offset = \"+14:00\""), "{error}");
+    let output = expect_success(create_genesis("UTC0"));
+    assert!(output.contains("UTC+00:00") && output.contains("rations renew") && output.contains("(rice"), "{output}");
+}

@@ -1,9 +1,13 @@
 //! `slotledger resupply`.
 
 use slotledger_client::Client;
+use slotledger_http_api::ItemTotal;
 
 use crate::connection::ConnectionArguments;
 use crate::output::{format_quantity, print_json, print_line, print_table};
+
+/// Replaces a depot's name in the row of an item whose shortage no transfer can end.
+const VALLEY_LABEL: &str = "(whole valley)";
 
 /// Show which depots run short, and what they have asked for
 ///
@@ -58,13 +62,21 @@ fn print_plan(client: &Client, horizon_days: u16, is_json: bool) -> anyhow::Resu
         return print_json(&reply);
     }
     let (overview, catalog) = (reply.content, client.get_catalog()?);
+    let depot_supplies = overview.depots.iter().flat_map(|depot| depot.items.iter().map(|it| (&*depot.name, it)));
+    let valley_supplies = overview.totals.iter().map(|total| (VALLEY_LABEL, &total.supply));
     let mut rows = Vec::new();
-    for (depot, supply) in overview.depots.iter().flat_map(|depot| depot.items.iter().map(move |it| (depot, it))) {
+    for (name, supply) in depot_supplies.chain(valley_supplies) {
         let Some(date) = supply.runs_short_on else { continue };
         let need = supply.uncollected.saturating_add(supply.next_entitlements).saturating_add(supply.other_use);
         let [stock, transit, need, shortage] = [supply.usable_stock, supply.usable_in_transit, need, supply.shortage]
             .map(|quantity| format_quantity(&catalog, &supply.item, quantity));
-        rows.push([date.to_string(), depot.name.clone(), supply.item.clone(), stock, transit, need, shortage]);
+        rows.push([date.to_string(), name.to_owned(), supply.item.clone(), stock, transit, need, shortage]);
+    }
+    for ItemTotal { supply, unassigned_need, .. } in overview.totals.iter().filter(|it| it.unassigned_need > 0) {
+        let (item, need) = (&supply.item, format_quantity(&catalog, &supply.item, *unassigned_need));
+        print_line(format!(
+            "households without an active depot need {need} of {item}, which no depot's need includes"
+        ))?;
     }
     if rows.is_empty() {
         return print_line(format!("no depot runs short within {horizon_days} days"));

@@ -53,7 +53,7 @@ pub struct ItemSupply {
     pub daily_issue: f64,
     /// What the depot's households may still collect in this period.
     pub uncollected: u64,
-    /// Their allowances in the periods that start within the horizon.
+    /// Their allowances in the periods that start within the horizon, and the scheduled increases within a period.
     pub next_entitlements: u64,
     /// The issues within the horizon that are no household's ration, at their recent rate.
     pub other_use: u64,

@@ -219,6 +219,10 @@ impl Facts {
         let is_valid = (entry.moves_stock() || *self == Self { accepted_on: self.accepted_on, ..Self::default() })
             && (is_handover || is_move || matches!(entry, Entry::Reverse(_)) || self.accepted_on.is_none())
             && (is_handover || self.earlier_move_count.is_none())
+            && self.chosen_parcels.iter().all(|(line, _)| {
+                let is_named = entry.get_lines().iter().any(|it| (it.item, &it.lot) == (line.item, &line.lot));
+                is_named && !is_count && line.lot.is_some() && (1..=crate::MAX_QUANTITY).contains(&line.quantity)
+            })
             && (is_count || self.count.is_none())
             && (matches!(entry, Entry::Receive(_)) || !has_origin)
             && self.count.as_ref().is_none_or(CountFacts::is_valid)

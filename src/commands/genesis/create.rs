@@ -1,6 +1,8 @@
 //! `slotledger genesis create`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::process::Command;
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
@@ -37,7 +39,7 @@ pub struct Arguments {
     /// The depots that lead in turn, by name or index [default: the leader is elected among all]
     #[arg(long, value_name = "DEPOT", num_args = 1..)]
     coordinators: Vec<String>,
-    /// The first day of the first ration period
+    /// The first day of the first ration period. A period of months starts on the 1st of this date's month
     #[arg(long, value_name = "YYYY-MM-DD")]
     start_date: Date,
     /// A label for the ledger
@@ -63,8 +65,32 @@ struct CatalogFile {
     #[serde(default)]
     depots: Vec<Depot>,
     late_issues: Option<LateIssuePolicy>,
-    #[serde(default)]
-    utc_offset: UtcOffset,
+    utc_offset: Option<UtcOffset>,
+}
+
+/// Returns UTC for a catalog without `utc_offset`, unless this host's time zone makes that doubtful.
+fn get_default_offset() -> anyhow::Result<UtcOffset> {
+    let output =
+        Command::new("date").arg("+%z").output().context("the catalog has no utc_offset, and `date` failed")?;
+    let host_offset: UtcOffset = String::from_utf8_lossy(&output.stdout).trim().parse()?;
+    ensure!(
+        host_offset.is_zero(),
+        "the catalog has no utc_offset, and this host is not on UTC; start the catalog with the depots' time zone, such \
+         as utc_offset = \"{host_offset}\""
+    );
+    Ok(host_offset)
+}
+
+/// Returns each date on which the first period of some rations ends, with their items.
+fn describe_first_renewals(catalog: &Catalog, start_date: Date) -> String {
+    let mut codes = BTreeMap::<_, Vec<_>>::new();
+    for item in &catalog.items {
+        if let Some(period) = item.get_period(start_date, start_date) {
+            codes.entry(period.end).or_default().push(item.code.as_str());
+        }
+    }
+    let texts = Vec::from_iter(codes.iter().map(|(date, codes)| format!("{date} ({})", codes.join(", "))));
+    if texts.is_empty() { "none".into() } else { texts.join("; ") }
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -74,7 +100,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     ensure!(depot_count >= 4, "--depots names {depot_count} files; tolerating one faulty node needs at least 4");
     let CatalogFile { items, recipients, mut depots, late_issues, utc_offset } = read_toml(&arguments.catalog_path)?;
     let depot_key_paths = pair_depot_keys(&arguments.depot_key_paths, &mut depots)?;
+    let utc_offset = utc_offset.map_or_else(get_default_offset, Ok)?;
     let catalog = Catalog { items, recipients, depots, late_issues, utc_offset };
+    let first_renewals = describe_first_renewals(&catalog, arguments.start_date);
     let households = arguments.register_path.map(|path| arguments.register_format.read_register(&path, &catalog));
     let households = households.transpose()?.unwrap_or_default();
     let find_depot = |text: &String| {
@@ -109,6 +137,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .enumerate()
         .map(|(index, file)| [format!("depot {index}"), file + depot_names.get(index).map_or("", String::as_str)]);
     let rows = [
+        ("time zone", format!("UTC{utc_offset}")),
+        ("rations renew", first_renewals),
         ("households", household_count.to_string()),
         ("quorum", format!("{quorum} of {depot_count}")),
         ("chain id", chain_id),

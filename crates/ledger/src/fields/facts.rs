@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use super::{DecodeError, FieldReader, FieldWriter, OccurredOn, OfflineTag};
-use crate::{Date, MAX_STOCK};
+use super::{DecodeError, FieldReader, FieldWriter, OccurredOn, OfflineTag, read_line, write_line};
+use crate::{Date, Line, MAX_STOCK};
 
 /// The first five bits of the prefix, which are those of tag 14.
 const PREFIX_TAG: u64 = 0b1_1110;
@@ -38,6 +38,8 @@ pub(crate) struct Facts {
     pub accepted_on: Option<Date>,
     /// From rule version 5, which of the positions that its date permits a late or dated issue has, from 0.
     pub earlier_move_count: Option<u8>,
+    /// From rule version 5, the goods with their expiry dates that the entry takes before other dates of their lots.
+    pub chosen_parcels: Vec<(Line, Date)>,
 }
 
 /// Whether the last counts already reflect the entry, for the goods whose dates do not decide that.
@@ -104,7 +106,7 @@ impl Answers {
 impl Facts {
     /// Returns whether any fact needs rule version 5.
     pub(crate) fn has_extension(&self) -> bool {
-        self.accepted_on.is_some() || self.earlier_move_count.is_some()
+        self.accepted_on.is_some() || self.earlier_move_count.is_some() || !self.chosen_parcels.is_empty()
     }
 
     /// Returns the prefix, which is empty if nothing is stated.
@@ -113,7 +115,13 @@ impl Facts {
             let mut writer = FieldWriter::new();
             writer.write_option(self.accepted_on, FieldWriter::write_date);
             writer.write_option(self.earlier_move_count, |writer, count| writer.write_golomb(0, count.into()));
-            let other_facts = Self { accepted_on: None, earlier_move_count: None, ..self.clone() };
+            writer.write_golomb(0, self.chosen_parcels.len() as u64);
+            for (line, expires_on) in &self.chosen_parcels {
+                write_line(&mut writer, line);
+                writer.write_date(*expires_on);
+            }
+            let other_facts =
+                Self { accepted_on: None, earlier_move_count: None, chosen_parcels: Vec::new(), ..self.clone() };
             return [vec![EXTENSION_BYTE], writer.into_bytes(), other_facts.to_bytes()].concat();
         }
         if *self == Self::default() {
@@ -148,8 +156,11 @@ impl Facts {
         let mut reader = FieldReader::new(bytes);
         let accepted_on = reader.read_option(FieldReader::read_date)?;
         let earlier_move_count = reader.read_option(|reader| reader.read_golomb(0, "earlier_move_count"))?;
+        let parcel_count: u8 = reader.read_golomb(0, "chosen_parcels")?;
+        let read_parcel = |_| Ok((read_line(&mut reader)?, reader.read_date()?));
+        let chosen_parcels = (0..parcel_count).map(read_parcel).collect::<Result<_, DecodeError>>()?;
         let (facts, remainder) = Self::split_unextended(reader.into_remainder())?;
-        Ok((Self { accepted_on, earlier_move_count, ..facts }, remainder))
+        Ok((Self { accepted_on, earlier_move_count, chosen_parcels, ..facts }, remainder))
     }
 
     fn split_unextended(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {

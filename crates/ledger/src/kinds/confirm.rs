@@ -26,7 +26,7 @@ pub struct Confirm {
     pub line: Line,
     /// The sending depot.
     pub counterparty: NodeIndex,
-    /// The waybill. Without it, the oldest waybills are confirmed first.
+    /// The waybill. Without it, the oldest waybills are confirmed first; a node asks if their lots differ.
     pub waybill: Option<u64>,
     /// If present, the remainder of the waybill is closed as a transit loss with this reason.
     pub loss_reason: Option<ReasonCode>,

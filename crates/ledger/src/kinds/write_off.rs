@@ -57,7 +57,7 @@ impl Kind for WriteOff {
 
 impl Executor<'_> {
     fn execute_write_off(&mut self, line: &Line) -> Result<(), Rejection> {
-        self.require_lot_if_tracked(line)?;
+        self.require_lot_if_tracked(line).inspect_err(|_| self.record_missing_lot(line))?;
         let parcels = self.remove_stock(line, MovementKind::WriteOff.into())?;
         self.append_undo_record(&UndoRecord::WriteOff { item: line.item, parcels });
         Ok(())

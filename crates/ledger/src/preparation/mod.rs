@@ -16,6 +16,7 @@ mod receiver;
 mod request_time;
 mod sheet;
 mod statements;
+mod waybill_choice;
 mod wording;
 
 use std::collections::BTreeMap;

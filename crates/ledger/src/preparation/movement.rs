@@ -178,8 +178,8 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             });
             Answer::new(format!("Lot {lot}"), fields)
         };
-        let text =
-            format!("Which lot of {} was it? The depot has held more than one since.", name_goods(catalog, item, None));
+        let cause = if lots.len() > 1 { " The depot has held more than one since." } else { "" };
+        let text = format!("Which lot of {} was it?{cause}", name_goods(catalog, item, None));
         Question::new("lot", text, lots.iter().map(create_answer))
     }
 }

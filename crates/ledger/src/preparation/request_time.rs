@@ -25,6 +25,19 @@ impl QueuePreview {
         request: &EntryRequest,
         history: &H,
     ) -> Result<EncodedEntry, PrepareError<H::Error>> {
+        self.check_waybill_choice(request)?;
+        let (depot, entry) = (self.depot, self.prepare_timed_entry(request, history)?);
+        match &request.expected_lots {
+            Some(expected_lots) => Ok(self.execute_entries().choose_expiry_dates(depot, entry, expected_lots)?),
+            None => Ok(entry),
+        }
+    }
+
+    fn prepare_timed_entry<H: DepotHistory + ?Sized>(
+        &mut self,
+        request: &EntryRequest,
+        history: &H,
+    ) -> Result<EncodedEntry, PrepareError<H::Error>> {
         let has_facts = self.committed_ledger.rule_version() >= FACTS_RULE_VERSION;
         // The goods of a live issue leave after its commit, and a return is always compared with the counts.
         let has_moved = request.occurred_on == Some(OccurredOn::Now)

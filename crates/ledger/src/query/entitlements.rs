@@ -1,9 +1,11 @@
 //! What the households of each depot may still collect, summed over the whole register.
 
+use std::sync::Arc;
+
 use slotledger_crypto::NodeIndex;
 
 use crate::{
-    CardNumber, Date, ItemIndex, Ledger,
+    CardNumber, Catalog, Date, Item, ItemIndex, Ledger,
     state::{CardRecord, Household},
 };
 
@@ -59,6 +61,16 @@ impl Entitlements {
         let limit = ration.limit.saturating_mul(share_count).saturating_add(unregistered_limit);
         Entitlement { limit, uncollected: limit.saturating_sub(used), collected }
     }
+
+    /// Returns [`Entitlement::limit`] for the ration that `definition` gives to `item`.
+    pub fn compute_limit(&self, depot: Option<NodeIndex>, item: ItemIndex, definition: &Item) -> u64 {
+        let (limit, slot) = (definition.household_limit.unwrap_or(0), get_depot_slot(depot));
+        let (household_count, person_count) = self.populations[slot];
+        let share_count = if definition.is_limit_per_household { household_count } else { person_count };
+        let ration = self.rations.get(usize::from(item)).and_then(Option::as_ref);
+        let unregistered_count = ration.and_then(|it| it.sums[slot].unregistered_limit.checked_div(it.limit));
+        limit.saturating_mul(share_count.saturating_add(unregistered_count.unwrap_or(0)))
+    }
 }
 
 impl Ledger {
@@ -75,9 +87,7 @@ impl Ledger {
         let limited_items =
             Vec::from_iter((0..).zip(&rations).filter_map(|(item, ration)| ration.as_ref().and(Some(item))));
         let mut populations = vec![(0, 0); slot_count];
-        for (card, record) in
-            self.state.scan::<CardRecord>(0..=CardNumber::MAX).take_while(|_| !limited_items.is_empty())
-        {
+        for (card, record) in self.state.scan::<CardRecord>(0..=CardNumber::MAX) {
             let Some(household) = executor.read_household(record) else { continue };
             let usages = household.usages.iter().filter(|usage| usage.quantity > 0);
             for usage in usages.clone().filter(|usage| self.state.settings.correct_date(usage) >= first_date) {
@@ -110,6 +120,17 @@ impl Ledger {
             }
         }
         Entitlements { rations, populations }
+    }
+
+    /// Returns the catalog of today and of each of the next `day_count` dates, after the operations that are scheduled by date.
+    pub fn predict_catalogs(&self, day_count: u16) -> Vec<Arc<Catalog>> {
+        let mut executor = self.create_executor();
+        let predict_catalog = |day| {
+            executor.globals.date = self.date().add_days(day);
+            executor.apply_dated_operations();
+            Arc::clone(&executor.catalog)
+        };
+        (0..=day_count).map(predict_catalog).collect()
     }
 
     fn find_serving_depot(&self, household: &Household) -> Option<NodeIndex> {

@@ -1,19 +1,21 @@
 //! The goods that an entry would move.
 //!
 //! An entry names a lot by its code, and takes that code's earliest expiry date first. A request may state the dates that
-//! its author means, and is refused if the entry would move others.
+//! its author means. From rule version 5 its entry then names them, and it is refused if it would still move others.
 
 use std::collections::BTreeMap;
 
 use slotledger_crypto::NodeIndex;
 
-use crate::{Date, EncodedEntry, ExpectedLot, ItemIndex, Ledger, LotCode, Movement, Outcome, rules::Executor};
+use crate::{
+    Date, EncodeError, EncodedEntry, ExpectedLot, ItemIndex, Ledger, Line, LotCode, Movement, Outcome, rules::Executor,
+};
 
 /// An entry would move another expiry date of a lot than its request expects.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the ledger would take stock of lot {lot} that expires on {actual_date}, not {expected_date}; book one date at a \
-     time, the earlier first, or correct the lot's expiry date"
+    "the ledger would take stock of lot {lot} that expires on {actual_date}, not {expected_date}; check how much of \
+     each date is in stock"
 )]
 pub struct UnexpectedExpiry {
     lot: LotCode,
@@ -27,6 +29,33 @@ impl Ledger {
         let mut executor = self.create_executor();
         executor.start_batch(depot);
         (executor.execute_entry(entry), executor.movements)
+    }
+
+    /// Returns `entry` with the dates of those `expected_lots` that it would not move otherwise, if the rules allow that.
+    pub(crate) fn choose_expiry_dates(
+        &self,
+        depot: NodeIndex,
+        mut entry: EncodedEntry,
+        expected_lots: &[ExpectedLot],
+    ) -> Result<EncodedEntry, EncodeError> {
+        let mut facts = entry.get_facts();
+        while self.rule_version() >= 5
+            && let Err(UnexpectedExpiry { lot: code, .. }) = self.check_expected_lots(depot, &entry, expected_lots)
+            && facts.chosen_parcels.iter().all(|(line, _)| line.lot.as_ref() != Some(&code))
+        {
+            let (content, parcel_count) = (entry.decode(), facts.chosen_parcels.len());
+            facts.chosen_parcels.extend(expected_lots.iter().filter(|it| it.lot == code).filter_map(|expected| {
+                let (item, lot) = (self.catalog().find_item(&expected.item)?, Some(code.clone()));
+                let is_named = content.get_lines().iter().any(|line| (line.item, &line.lot) == (item, &lot));
+                (is_named && expected.quantity > 0)
+                    .then_some((Line { item, quantity: expected.quantity, lot }, expected.expires_on))
+            }));
+            if facts.chosen_parcels.len() == parcel_count {
+                break;
+            }
+            entry = content.encode_with_facts(&facts)?;
+        }
+        Ok(entry)
     }
 
     /// Checks that `entry`, as `depot`'s next one, moves `expected_lots` instead of other dates of those lots.

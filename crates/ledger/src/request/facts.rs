@@ -34,6 +34,7 @@ impl EntryRequest {
             offline_tag: self.offline_tag,
             accepted_on: None,
             earlier_move_count: self.earlier_move_count,
+            chosen_parcels: Vec::new(),
             supplier: trim_text(&self.supplier),
             reference: trim_text(&self.reference).filter(|_| self.kind == EntryKind::Receive),
             count: self

@@ -10,6 +10,11 @@ use crate::{
 
 const MAX_EMPTIED_LOTS: usize = 64;
 
+fn list_distinct_codes(lots: Vec<Lot>) -> Vec<LotCode> {
+    let mut known_codes = BTreeSet::new();
+    lots.into_iter().map(|lot| lot.code).filter(|code| known_codes.insert(code.clone())).collect()
+}
+
 impl Executor<'_> {
     /// Records the lots of `parcels` of which `stock` has nothing.
     pub fn record_emptied_lots(&mut self, item: ItemIndex, parcels: &[Parcel], stock: &Stock) {
@@ -80,14 +85,19 @@ impl Executor<'_> {
         }
         let (lots, is_complete) =
             self.list_lots_since(line.item, self.document.timing.occurred_on.to_date().unwrap_or_default());
-        let mut known_codes = BTreeSet::new();
-        let mut codes =
-            Vec::from_iter(lots.into_iter().map(|lot| lot.code).filter(|it| known_codes.insert(it.clone())));
+        let mut codes = list_distinct_codes(lots);
         if codes.is_empty() || codes.len() == 1 && is_complete {
             return Ok(Line { lot: codes.pop(), ..line.clone() });
         }
         self.document.missing_lot = Some((line.item, codes));
         Err(Rejection::LotUncertain(self.get_item(line.item)?.code.clone()))
+    }
+
+    /// Lets a node ask which lot `line` is, if it names none and its goods left on a stated date.
+    pub fn record_missing_lot(&mut self, line: &Line) {
+        let Some(date) = self.document.timing.occurred_on.to_date().filter(|_| line.lot.is_none()) else { return };
+        let codes = list_distinct_codes(self.list_lots_since(line.item, date).0);
+        self.document.missing_lot = (!codes.is_empty()).then_some((line.item, codes));
     }
 
     /// Returns whether the goods of `line` may have left when the depot had other lots than now.

@@ -230,9 +230,11 @@ impl Executor<'_> {
     ) -> Result<Vec<Parcel>, Rejection> {
         self.forbid_lot_if_untracked(line)?;
         let mut stock = self.get_stock(line.item);
-        let mut parcels = take_parcels(&mut stock.parcels, line.quantity, |parcel| {
+        let mut parcels = self.take_chosen_parcels(&mut stock.parcels, line);
+        let missing_quantity = line.quantity - sum_quantities(&parcels);
+        parcels.extend(take_parcels(&mut stock.parcels, missing_quantity, |parcel| {
             line.allows_parcel(parcel) && is_preferred(self, parcel)
-        });
+        }));
         let missing_quantity = line.quantity - sum_quantities(&parcels);
         parcels.extend(take_parcels(&mut stock.parcels, missing_quantity, |parcel| {
             takes_others && line.allows_parcel(parcel)
@@ -255,6 +257,21 @@ impl Executor<'_> {
         }
         self.put_stock(line.item, &stock);
         Ok(parcels)
+    }
+
+    /// Removes from `parcels` the part of `line` whose expiry dates the executing entry has chosen, and returns it.
+    pub(super) fn take_chosen_parcels(&mut self, parcels: &mut Vec<Parcel>, line: &Line) -> Vec<Parcel> {
+        let mut taken_parcels = Vec::new();
+        let choices = self.document.facts.chosen_parcels.iter_mut();
+        for (choice, date) in choices.filter(|(choice, _)| (choice.item, &choice.lot) == (line.item, &line.lot)) {
+            let quantity = choice.quantity.min(line.quantity - sum_quantities(&taken_parcels));
+            let parts = take_parcels(parcels, quantity, |parcel| {
+                line.allows_parcel(parcel) && parcel.lot.as_ref().is_some_and(|lot| lot.expires_on == *date)
+            });
+            choice.quantity -= sum_quantities(&parts);
+            taken_parcels.extend(parts);
+        }
+        taken_parcels
     }
 
     /// Checks that `parcel` is not recalled, on hold or expired: on the entry's date, or else by the ledger's and the depot's own.

@@ -180,7 +180,10 @@ impl Executor<'_> {
                 return Err(Rejection::LotRequired(self.get_item(line.item)?.code.clone()));
             }
             let parcel_count = waybill.parcels.len();
-            let parcels = take_parcels(&mut waybill.parcels, missing_quantity, |parcel| line.allows_parcel(parcel));
+            let mut parcels =
+                self.take_chosen_parcels(&mut waybill.parcels, &Line { quantity: missing_quantity, ..line.clone() });
+            let other_quantity = missing_quantity - sum_quantities(&parcels);
+            parcels.extend(take_parcels(&mut waybill.parcels, other_quantity, |parcel| line.allows_parcel(parcel)));
             missing_quantity -= sum_quantities(&parcels);
             self.update_waybill(id, &waybill, parcel_count);
             cargos.push(Cargo { waybill: id.1, item: line.item, parcels });

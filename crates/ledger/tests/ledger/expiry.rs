@@ -136,3 +136,32 @@ fn count_takes_no_expiry_date_from_a_reversed_receipt() {
     fixture.assert_applied(0, count);
     assert_eq!(fixture.ledger.get_lots(Some(0))[0].expires_on.to_string(), "2027-03-02");
 }
+
+#[test]
+fn entries_move_the_expiry_date_that_their_request_expects() {
+    let mut valley = Valley::new();
+    for (depot, date) in [(0, MISTYPED_DATE), (1, TRUE_DATE)] {
+        let receipt = create_request(json!({"kind": "receive", "quantity": 4, "expires_on": date}));
+        valley.fixture.assert_applied(depot, receipt);
+    }
+    valley.fixture.assert_applied(0, create_transfer());
+    valley.fixture.assert_applied(1, create_request(json!({"kind": "confirm", "quantity": 4, "counterparty": 0})));
+    let mut move_later_date = |depot, mut request: serde_json::Value, later_quantity: u64| {
+        let earlier_quantity = request["quantity"].as_u64().unwrap() - later_quantity;
+        let lots = [(later_quantity, MISTYPED_DATE), (earlier_quantity, TRUE_DATE)];
+        request["expected_lots"] =
+            json!(lots.map(|(quantity, date)| create_request(json!({"quantity": quantity, "expires_on": date}))));
+        valley.queue_request(depot, create_request(request));
+        assert!(valley.commit_queue(depot).outcomes[0].is_applied());
+        let lots = valley.fixture.ledger.get_lots(Some(depot));
+        json!(Vec::from_iter(lots.iter().map(|lot| (lot.expires_on, lot.quantity))))
+    };
+    let write_off = json!({"kind": "write_off", "quantity": 1});
+    assert_eq!(move_later_date(1, write_off, 1), json!([[TRUE_DATE, 4], [MISTYPED_DATE, 3]]));
+    let issue = json!({"kind": "issue", "quantity": 1, "recipient": "clinic-1"});
+    assert_eq!(move_later_date(1, issue, 1), json!([[TRUE_DATE, 4], [MISTYPED_DATE, 2]]));
+    let transfer = json!({"kind": "transfer", "quantity": 3, "counterparty": 2});
+    assert_eq!(move_later_date(1, transfer, 1), json!([[TRUE_DATE, 2], [MISTYPED_DATE, 1]]));
+    let confirmation = json!({"kind": "confirm", "quantity": 1, "counterparty": 1});
+    assert_eq!(move_later_date(2, confirmation, 1), json!([[MISTYPED_DATE, 1]]));
+}

@@ -1,7 +1,10 @@
 //! Sets each depot's entitlements and other use against its stock and transit. `docs/resupply.md` defines the figures.
 
+mod horizon;
 mod projection;
 mod suggestions;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +13,9 @@ use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{ItemSupply, ItemTotal, SuggestedTransfer};
 use slotledger_ledger::{Date, Entitlements, Item, ItemIndex, Ledger, LotView};
 
-use self::projection::{Demand, Horizon, NEVER, Parcel, Projection};
+use self::horizon::Horizon;
+use self::projection::{Demand, NEVER, Parcel, Projection};
+use self::suggestions::Requests;
 use crate::storage::IssueTotals;
 
 /// The supply of every item at every depot, at one height. It computes each when it is asked, so a large catalog needs
@@ -21,9 +26,10 @@ pub(crate) struct Planner {
     entitlements: Entitlements,
     /// By receiver and item.
     arrivals: BTreeMap<(NodeIndex, ItemIndex), Arrivals>,
-    /// By depot and item, the quantity of its requests that no waybill has filled.
-    requests: BTreeMap<(NodeIndex, ItemIndex), u64>,
-    day_count: u16,
+    /// By requesting depot and item.
+    requests: BTreeMap<(NodeIndex, ItemIndex), Requests>,
+    /// By item.
+    horizons: Vec<Horizon>,
 }
 
 /// The goods in transit to one depot.
@@ -43,6 +49,7 @@ struct Position {
     demand: Demand,
     daily_issue: f64,
     requested: u64,
+    has_entitlements: bool,
     was_held: bool,
 }
 
@@ -69,53 +76,59 @@ impl Planner {
                 *usable_quantities.entry(date).or_default() += quantity;
             }
         }
-        let mut requests = BTreeMap::<_, u64>::new();
+        let mut requests = BTreeMap::<_, Requests>::new();
         for request in ledger.iter_stock_requests(None) {
             for line in request.lines {
                 let item = ledger.catalog().find_item(&line.item).expect("a request's item is in the catalog");
-                let quantity = requests.entry((request.depot, item)).or_default();
+                let quantity =
+                    requests.entry((request.depot, item)).or_default().entry(request.counterparty).or_default();
                 *quantity = quantity.saturating_add(line.remaining_quantity);
             }
         }
-        Self { ledger, issues, entitlements, arrivals, requests, day_count }
+        let catalogs = ledger.predict_catalogs(day_count);
+        let items = 0..ledger.catalog().items.len() as ItemIndex;
+        let horizons = items.map(|item| Horizon::new(&ledger, &catalogs, item)).collect();
+        Self { ledger, issues, entitlements, arrivals, requests, horizons }
     }
 
     /// Iterates over `depot`'s supply of each item of the catalog.
     pub fn iter_supplies(&self, depot: NodeIndex) -> impl Iterator<Item = ItemSupply> {
         let items = (0..).zip(&self.ledger.catalog().items);
-        items.map(move |(index, item)| self.get_position(depot, index).project(item, &self.get_horizon(item)).0)
+        items.map(move |(index, item)| {
+            self.get_position(depot, index).project(item, &self.horizons[usize::from(index)]).0
+        })
     }
 
     /// Iterates over the items, each with its supply if all depots pooled their stock, and the transfers that would.
     pub fn iter_item_plans(&self) -> impl Iterator<Item = (ItemTotal, Vec<SuggestedTransfer>)> {
         (0..).zip(&self.ledger.catalog().items).map(|(index, item)| {
-            let (horizon, mut projections) = (self.get_horizon(item), Vec::new());
-            let unassigned = self.entitlements.get_entitlement(None, index);
-            let demand =
-                Demand { uncollected: unassigned.uncollected, period_limit: unassigned.limit, daily_other_use: 0.0 };
-            let mut valley = Position { demand, ..Position::default() };
+            let (horizon, mut depots) = (&self.horizons[usize::from(index)], Vec::new());
+            let demand = self.get_ration_demand(None, index);
+            let unassigned_need = demand.uncollected.saturating_add(demand.sum_next_entitlements());
+            let has_entitlements = self.entitlements.get_entitlement(None, index).limit > 0;
+            let mut valley = Position { demand, has_entitlements, ..Position::default() };
             for depot in 0..self.ledger.committee().node_count() as NodeIndex {
                 let position = self.get_position(depot, index);
                 valley.add_position(&position);
                 if self.ledger.committee().members().contains(depot) {
-                    projections.push((depot, position.project(item, &horizon).1));
+                    let requests = self.requests.get(&(depot, index)).cloned().unwrap_or_default();
+                    depots.push((depot, position.project(item, horizon).1, requests));
                 }
             }
-            let total = ItemTotal {
-                supply: valley.project(item, &horizon).0,
-                item_name: item.get_name().into(),
-                unassigned_need: unassigned.uncollected.saturating_add(demand.sum_next_entitlements(&horizon)),
-            };
-            (total, suggestions::suggest_transfers(&item.code, projections))
+            let (supply, item_name) = (valley.project(item, horizon).0, item.get_name().into());
+            let transfers = suggestions::suggest_transfers(&item.code, horizon.date, depots);
+            (ItemTotal { supply, item_name, unassigned_need }, transfers)
         })
     }
 
-    fn get_horizon(&self, item: &Item) -> Horizon {
-        let (date, day_count) = (self.ledger.date(), self.day_count);
-        let find_next_start =
-            |date: &Date| item.get_period(self.ledger.start_date(), *date).map(|it| it.end).filter(|end| end > date);
-        let starts = std::iter::successors(find_next_start(&date), find_next_start);
-        Horizon { date, day_count, period_starts: starts.take_while(|&it| it <= date.add_days(day_count)).collect() }
+    /// Returns the demand of `depot`'s households, or without one of those that belong to no depot.
+    fn get_ration_demand(&self, depot: Option<NodeIndex>, item: ItemIndex) -> Demand {
+        let next_entitlements = self.horizons[usize::from(item)].list_entitlements(&self.entitlements, depot);
+        Demand {
+            uncollected: self.entitlements.get_entitlement(depot, item).uncollected,
+            next_entitlements: next_entitlements.into_iter().collect(),
+            daily_other_use: 0.0,
+        }
     }
 
     fn get_position(&self, depot: NodeIndex, item: ItemIndex) -> Position {
@@ -136,17 +149,20 @@ impl Planner {
         }
         let entitlement = self.entitlements.get_entitlement(Some(depot), item);
         let is_active = self.ledger.committee().members().contains(depot);
-        let daily_other_use = match is_active {
-            true => self.issues.compute_daily_issue(depot, item, entitlement.collected),
-            false => 0.0,
+        let daily_issue = self.issues.compute_daily_issue(depot, item);
+        let daily_other_use = match self.ledger.catalog().items[usize::from(item)].household_limit {
+            _ if !is_active => 0.0,
+            Some(_) => self.issues.compute_daily_supply(depot, item, entitlement.collected),
+            None => daily_issue,
         };
         Position {
             stock,
             in_transit: arrivals.map_or(0, |arrivals| arrivals.quantity),
             parcels,
-            demand: Demand { uncollected: entitlement.uncollected, period_limit: entitlement.limit, daily_other_use },
-            daily_issue: self.issues.compute_daily_issue(depot, item, 0),
-            requested: self.requests.get(&(depot, item)).copied().unwrap_or(0),
+            demand: Demand { daily_other_use, ..self.get_ration_demand(Some(depot), item) },
+            daily_issue,
+            requested: self.requests.get(&(depot, item)).map_or(0, |it| sum_quantities(it.values().copied())),
+            has_entitlements: entitlement.limit > 0,
             was_held: is_active && self.ledger.has_held_item(depot, item),
         }
     }
@@ -158,21 +174,22 @@ impl Position {
         self.stock += other.stock;
         self.in_transit = self.in_transit.saturating_add(other.in_transit);
         self.parcels.extend(other.parcels.iter().map(|parcel| Parcel { lot: None, ..*parcel }));
-        self.demand.uncollected = self.demand.uncollected.saturating_add(other.demand.uncollected);
-        self.demand.period_limit = self.demand.period_limit.saturating_add(other.demand.period_limit);
-        self.demand.daily_other_use += other.demand.daily_other_use;
+        self.demand.add_demand(&other.demand);
+        self.has_entitlements |= other.has_entitlements;
         self.daily_issue += other.daily_issue;
         self.was_held |= other.was_held;
     }
 
     fn project(self, item: &Item, horizon: &Horizon) -> (ItemSupply, Projection) {
-        let Self { stock, in_transit, parcels, demand, daily_issue, requested, was_held } = self;
+        let Self { stock, in_transit, parcels, demand, daily_issue, requested, has_entitlements, was_held } = self;
         let [usable_stock, usable_in_transit] = [false, true].map(|is_in_transit| {
             sum_quantities(parcels.iter().filter(|it| it.is_in_transit == is_in_transit).map(|it| it.quantity))
         });
-        let projection = Projection::compute(parcels, &demand, horizon).apply_request(requested, horizon.date);
+        let projection = Projection::compute(parcels, &demand, horizon.date, horizon.day_count);
+        // A depot that requests goods states that it lacks them, whatever its issues suggest.
+        let is_request_larger = requested > projection.sum_unmet_needs();
         // An empty depot issues nothing, so after a long shortage it has no measured use.
-        let is_empty = was_held && usable_stock == 0 && usable_in_transit == 0 && demand.period_limit == 0;
+        let is_empty = was_held && usable_stock == 0 && usable_in_transit == 0 && !has_entitlements;
         let first_unmet_date = projection.unmet_needs.first().map(|&(date, _)| date);
         let supply = ItemSupply {
             item: item.code.clone(),
@@ -182,12 +199,12 @@ impl Position {
             usable_in_transit,
             daily_issue,
             uncollected: demand.uncollected,
-            next_entitlements: demand.sum_next_entitlements(horizon),
+            next_entitlements: demand.sum_next_entitlements(),
             other_use: demand.sum_other_use(horizon.day_count),
             requested,
-            shortage: sum_quantities(projection.unmet_needs.iter().map(|&(_, quantity)| quantity)),
-            surplus: sum_quantities(projection.spare_parcels.iter().map(|parcel| parcel.quantity)),
-            runs_short_on: if is_empty { Some(horizon.date) } else { first_unmet_date },
+            shortage: projection.sum_unmet_needs().max(requested),
+            surplus: if requested > 0 { 0 } else { projection.sum_spare_stock() },
+            runs_short_on: if is_empty || is_request_larger { Some(horizon.date) } else { first_unmet_date },
         };
         (supply, projection)
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rusqlite::{Connection, Row};
 use slotledger_core_api::Commit;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Date, Entry, ItemIndex, Ledger, Movement, MovementKind, Reverse};
+use slotledger_ledger::{Beneficiary, Date, Entry, ItemIndex, Ledger, Movement, MovementKind, Reverse};
 
 use super::daily_quantities::{
     DateKey, Quantities, add_quantities, create_date_key, select_dates, select_first_date, sum_quantities,
@@ -23,21 +23,58 @@ const NO_DATE: DateKey = u16::MAX as DateKey;
 /// The variable with the number of date corrections at the migration. The rows of that time have 0 in their keys.
 const FIRST_EPOCH: &str = "first_issue_epoch";
 
+/// The position of a [`Category`] in an item's key in `daily_issues`, above every [`ItemIndex`] of a catalog.
+const ITEM_CATEGORY_SHIFT: u32 = 14;
+/// Its position in a value of `issue_dates`, above every [`DateKey`].
+const DATE_CATEGORY_SHIFT: u32 = 62;
+
+/// Who received an issue.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Category {
+    /// The issue was stored before format version 7.
+    Unknown = 0,
+    Household = 1,
+    Recipient = 2,
+}
+
+impl Category {
+    const ALL: [Self; 3] = [Self::Unknown, Self::Household, Self::Recipient];
+
+    fn get_item_key(self, item: ItemIndex) -> ItemIndex {
+        (self as ItemIndex) << ITEM_CATEGORY_SHIFT | item
+    }
+}
+
 /// The issues of consecutive dates.
 #[derive(Default)]
 pub(crate) struct IssueTotals {
     /// The number of dates for which this node has the issues.
     pub day_count: u16,
-    /// The net quantity in base units. It is negative if the reversals exceed the issues.
+    /// The net quantity in base units, by [`Category::get_item_key`]. It is negative if the reversals exceed the issues.
     pub quantities: Quantities,
 }
 
 impl IssueTotals {
-    /// Returns `depot`'s mean daily issue of `item` beyond `excluded_quantity`. Every observed date counts, because the ledger
-    /// cannot tell a date without demand from one without usable stock.
-    pub fn compute_daily_issue(&self, depot: NodeIndex, item: ItemIndex, excluded_quantity: u64) -> f64 {
-        let quantity = self.quantities.get(&(depot, item)).map_or(0, |quantity| 0.max(*quantity) as u64);
-        quantity.saturating_sub(excluded_quantity) as f64 / f64::from(self.day_count.max(1))
+    /// Returns `depot`'s mean daily issue of `item`.
+    pub fn compute_daily_issue(&self, depot: NodeIndex, item: ItemIndex) -> f64 {
+        self.compute_daily_mean(self.list_quantities(depot, item).into_iter().fold(0, i64::saturating_add))
+    }
+
+    /// Returns `depot`'s mean daily issue of `item` to recipients. `collected`, which the ledger has for the households on
+    /// the same dates, explains the issues of [`Category::Unknown`].
+    pub fn compute_daily_supply(&self, depot: NodeIndex, item: ItemIndex, collected: u64) -> f64 {
+        let [unknown, household, recipient] = self.list_quantities(depot, item);
+        let unknown_rations = collected.saturating_sub(household.max(0) as u64);
+        self.compute_daily_mean(recipient.saturating_add(unknown.saturating_sub_unsigned(unknown_rations).max(0)))
+    }
+
+    fn list_quantities(&self, depot: NodeIndex, item: ItemIndex) -> [i64; 3] {
+        Category::ALL.map(|category| self.quantities.get(&(depot, category.get_item_key(item))).copied().unwrap_or(0))
+    }
+
+    /// Every observed date counts, because the ledger cannot tell a date without demand from one without usable stock.
+    fn compute_daily_mean(&self, quantity: i64) -> f64 {
+        quantity.max(0) as f64 / f64::from(self.day_count.max(1))
     }
 }
 
@@ -55,29 +92,34 @@ pub(super) fn add_issues(connection: &Connection, commit: &Commit) -> Result<(),
     for movements in commit.movements.chunk_by(|left, right| left.entry_index == right.entry_index) {
         let Movement { depot, entry_index, .. } = movements[0];
         let has_issue = movements.iter().any(is_issue);
-        let date = match entries[entry_index].decode().resolve_target(movements) {
+        let (date, category) = match entries[entry_index].decode().resolve_target(movements) {
             Entry::Reverse(Reverse { sequence, .. }) if has_issue => {
                 match select_issue_date(connection, depot, sequence)? {
-                    Some(date) => date,
+                    Some(key) => key,
                     // The issue is older than the table's content.
                     None => continue,
                 }
             }
-            _ => {
+            entry => {
+                let category = match entry.get_beneficiary() {
+                    Some(Beneficiary::Household(_)) => Category::Household,
+                    _ => Category::Recipient,
+                };
                 let stated_date = entries[entry_index].get_occurred_on();
                 let date = stated_date.map_or(block_date, |date| create_date_key(commit, date).min(block_date));
                 let sequence = commit.sequences[entry_index];
                 if has_issue
-                    && last_issue.replace((depot, date)) != Some((depot, date))
-                    && select_issue_date(connection, depot, sequence)? != Some(date)
+                    && last_issue.replace((depot, date, category)) != Some((depot, date, category))
+                    && select_issue_date(connection, depot, sequence)? != Some((date, category))
                 {
-                    store_issue_date(connection, depot, sequence, date)?;
+                    store_issue_date(connection, depot, sequence, date | (category as DateKey) << DATE_CATEGORY_SHIFT)?;
                 }
-                date
+                (date, category)
             }
         };
         if has_issue {
-            let issues = movements.iter().filter(|it| is_issue(it)).map(|it| (it.item, -it.quantity));
+            let issues =
+                movements.iter().filter(|it| is_issue(it)).map(|it| (category.get_item_key(it.item), -it.quantity));
             changes.entry((date, depot)).or_default().extend(issues);
         }
     }
@@ -126,11 +168,15 @@ fn select_issue_date(
     connection: &Connection,
     depot: NodeIndex,
     sequence: u64,
-) -> Result<Option<DateKey>, StorageFault> {
+) -> Result<Option<(DateKey, Category)>, StorageFault> {
     let query = "SELECT * FROM issue_dates WHERE depot = ?1 AND sequence <= ?2 ORDER BY sequence DESC LIMIT 1";
     let row =
         connection.prepare_cached(query)?.query_and_then((depot, sequence), decode_issue_date)?.next().transpose()?;
-    Ok(row.map(|(.., date)| date))
+    let split_value = |value: DateKey| {
+        let category = Category::ALL.get((value >> DATE_CATEGORY_SHIFT) as usize).copied();
+        (value % (1 << DATE_CATEGORY_SHIFT), category.unwrap_or(Category::Unknown))
+    };
+    Ok(row.map(|(.., value)| split_value(value)))
 }
 
 fn store_issue_date(

@@ -181,7 +181,7 @@ fn overview_has_stock_rates_expiring_lots_and_old_waybills() {
     let get_cover = |depot: usize, item| overview.depots[depot].items.iter().find(|cover| cover.item == item).unwrap();
     assert_eq!((get_cover(1, "diesel").daily_issue, get_cover(1, "diesel").runs_short_on), (0.0, Some(overview.date)));
     let (rice, medicine) = (get_cover(0, "rice"), get_cover(0, "amoxicillin"));
-    assert_eq!((rice.in_transit, rice.uncollected, rice.surplus), (200, 20, 99_900));
+    assert_eq!((rice.in_transit, rice.uncollected, rice.surplus), (200, 20, 99_970));
     assert_eq!((medicine.in_transit, medicine.usable_in_transit, medicine.runs_short_on), (10, 0, None));
     let overview = json!(overview);
     let list_values = |list: &str, field: &str| {

@@ -1,9 +1,9 @@
 //! The shortages and suggested transfers of the overview.
 
 use serde_json::{Value, json};
-use slotledger_ledger::{Operation, Registration};
+use slotledger_ledger::{Operation, Proposal, Registration};
 
-use super::fixture::{Depot, RunningNode};
+use super::fixture::{Depot, RunningNode, sign_proposal};
 
 fn read_overview(depot: &Depot, query: &str) -> Value {
     depot.store_blocks();
@@ -92,7 +92,7 @@ fn no_remainder_changes_the_rate_and_a_request_states_the_shortage() {
         depot.append_requests(2, &[json!({"kind": "request_stock", "lines": [{"item": "diesel", "quantity": 9000}]})]);
         assert_eq!(read_diesel(&depot), (vec![15_000, 9000, 0], 9000, true));
         depot.append_requests(1, &[json!({"kind": "transfer", "item": "diesel", "quantity": 9000, "counterparty": 2})]);
-        assert_eq!(read_diesel(&depot), (vec![15_000, 0, 15_000 + remainder], 0, false));
+        assert_eq!(read_diesel(&depot), (vec![15_000, 0, 24_000 + remainder], 0, false));
     }
 }
 
@@ -128,4 +128,84 @@ fn suggestions_take_the_first_expiry_that_lasts_and_no_held_lot() {
     assert_eq!(Value::from_iter(transfers), expected);
     let reply = RunningNode::start(&depot.config).send_get("/v1/overview?allow_stale=true&horizon_days=181");
     reply.assert_problem(422, "horizon_days");
+}
+
+/// Returns the sender, the receiver and the quantity of each suggested transfer.
+fn list_transfers(depot: &Depot) -> Value {
+    let overview = read_overview(depot, "");
+    let transfers = overview["suggested_transfers"].as_array().unwrap().iter();
+    transfers.map(|it| json!([it["sender"], it["receiver"], it["quantity"]])).collect()
+}
+
+fn register_household(depot: &mut Depot, card: u64, size: u8, home_depot: u16) {
+    let registration = Registration { card: card.into(), size, home_depot: Some(home_depot) };
+    depot.append_operation(Operation::RegisterHouseholds([registration].into()));
+}
+
+#[test]
+fn needs_of_today_precede_those_of_the_next_period() {
+    let mut depot = Depot::new();
+    for (index, stock) in [(0, 0), (1, 0), (2, 1000), (3, 0)] {
+        depot.append_requests(index, &[create_write_off("rice", 100_000 - stock)]);
+    }
+    [0, 1].into_iter().for_each(|index| register_household(&mut depot, (index + 1).into(), 10, index));
+    let overview = read_overview(&depot, "");
+    let transfers = overview["suggested_transfers"].as_array().unwrap().iter().filter(|it| it["item"] == "rice");
+    assert_eq!(
+        Value::from_iter(transfers.map(|it| json!([it["receiver"], it["quantity"]]))),
+        json!([[0, 500], [1, 500]])
+    );
+}
+
+#[test]
+fn request_to_one_depot_is_suggested_only_to_that_depot() {
+    let mut depot = Depot::new();
+    depot.append_requests(1, &[create_write_off("diesel", 17_000)]);
+    depot
+        .append_requests(0, &[json!({"kind": "request_stock", "item": "diesel", "quantity": 5000, "counterparty": 1})]);
+    assert_eq!(list_transfers(&depot), json!([[1, 0, 3000]]));
+    depot.append_requests(1, &[json!({"kind": "transfer", "item": "diesel", "quantity": 3000, "counterparty": 0})]);
+    assert_eq!(list_transfers(&depot), json!([]));
+}
+
+#[test]
+fn other_use_is_that_of_recipients_whenever_rations_are_booked_or_reversed() {
+    let mut depot = Depot::new();
+    register_household(&mut depot, 1, 20, 2);
+    depot.append_requests(2, &[create_supply("diesel", 1)]);
+    let mut ration = create_issue(1, 1000);
+    ration["occurred_on"] = json!(depot.ledger.date().add_days(1));
+    depot.set_day(6);
+    let sequence = depot.ledger.get_next_sequence(2);
+    depot.append_requests(2, &[create_supply("rice", 70), ration, create_supply("rice", 900)]);
+    depot.append_requests(2, &[json!({"kind": "reverse", "target_sequence": sequence})]);
+    for day in [29, 33] {
+        depot.set_day(day);
+        assert_eq!(
+            find_supply(&read_overview(&depot, "")["depots"][2]["items"], "rice")["other_use"],
+            900,
+            "day {day}"
+        );
+    }
+}
+
+#[test]
+fn entitlements_follow_a_scheduled_ration() {
+    for (day, limit, expected) in [(30, 100, 1000), (30, 20, 200), (10, 80, 300 + 800), (31, 100, 500)] {
+        let mut depot = Depot::new();
+        register_household(&mut depot, 1, 10, 2);
+        let proposal = Proposal {
+            nonce: depot.ledger.get_admin_view().next_nonce,
+            effective_height: Proposal::encode_effective_date(depot.ledger.date().add_days(day)),
+            operation: Operation::SetRation {
+                item: "rice".into(),
+                household_limit: Some(limit),
+                period_days: Some(30),
+            },
+        };
+        let requests = Vec::from_iter(sign_proposal(&depot.ledger, proposal).into_iter().map(|it| json!(it)));
+        depot.append_requests(0, &requests);
+        let overview = read_overview(&depot, "");
+        assert_eq!(find_supply(&overview["depots"][2]["items"], "rice")["next_entitlements"], expected, "day {day}");
+    }
 }

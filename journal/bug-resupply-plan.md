@@ -1,0 +1,20 @@
+# The resupply plan missed shortages and repeated transfers
+
+Found by models acting as testers, on real nodes of 0.4.0.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| One depot got next month's rice while another had none for today. | Depots were sorted by their first shortage, and each got everything. | The needs of all depots are served in order of date. |
+| A followed plan sent 20,000 l for a request of 5,000. Two depots were told to send the same goods. | The planner dropped the request's addressee, whose waybills alone fill it. | Goods are assigned only as far as they reduce the request or the computed need. |
+| A ration that was booked late erased the clinics' use. | Other use was the difference of two records with different dates and retention. | `daily_issues` keeps households and recipients apart. The subtraction remains only for rows of earlier releases, which leave the average after 30 days. |
+| A scheduled ration was ignored. | Today's limit served for every period. | `Ledger::predict_catalogs` applies the dated operations day by day. |
+| `resupply plan` said that nobody runs short while 120 t were missing. | It printed neither the valley's total nor the need without a depot. | It prints both. |
+| "To spare" left out goods in transit, while "short" counted them. | Needs took the stock before the transit. | They take the transit first. |
+
+Sorting by date is not enough with lots. A depot may use its long-lived lot early and run short later, while another depot's short-lived lot expires unused.
+`find_goods` therefore looks for a chain of exchanges, which is an augmenting path. It costs a scan of all assignments for each such need.
+
+`crates/node/src/resupply/tests.rs` follows the plans of 8,000 random valleys unit by unit, and compares the unmet needs with those of one pooled store.
+`crates/node/src/tests/resupply.rs` has the testers' cases.
+
+A depot that was out of an item still has too low a mean. The ledger cannot tell a day without demand from a day without stock, so the depot must file a request.
