@@ -218,7 +218,7 @@ describeOnDevices("later counts", 1, ({ depot, node, openAs }) => {
     await submitDialog(clerkPage);
     await clearResults(clerkPage);
 
-    await page.getByRole("checkbox", { name: `Waybill ${waybill} ` }).click();
+    await page.getByRole("checkbox", { name: /^Entry .*400 L kerosene/ }).click();
     await page.getByRole("checkbox", { checked: true }).waitFor();
     await submitSheet(page, { kerosene: String(trueStock) });
     await clearResults(page);

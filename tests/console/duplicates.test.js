@@ -210,16 +210,15 @@ describe("duplicates", { concurrency: 2 }, () => {
       assert.equal(await countSubmissions(desktop, "item=paracetamol"), 2);
     });
 
-    it("abandons a dialog that is closed while it waits for the node", async (test) => {
+    it("keeps a dialog through Back and Escape while it waits for the node, and books it once", async (test) => {
       const page = await openAs(test, "clerk", "Stock");
       const release = await holdRequests(page, "**/v1/predictions*");
-      const dialog = await submitReceipt(page, "diesel", "600");
-      await waitUntil(async () => {
-        await page.keyboard.press("Escape");
-        assert.equal(await dialog.count(), 0);
-      });
       await submitReceipt(page, "diesel", "600");
+      for (const key of ["Escape", "Escape"]) await page.keyboard.press(key);
+      await page.goBack();
       release();
+      await page.locator("dialog").waitFor({ state: "detached" });
+      await openPage(page, "Stock");
 
       await assertVerdict(page, "Receive", "Recorded");
       assert.equal(await countSubmissions(desktop, "item=diesel"), 1);

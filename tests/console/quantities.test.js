@@ -70,3 +70,9 @@ it("displays grams as kilograms without rounding", () => {
     ["0 kg", "999 g", "1 kg", "1.001 kg", "12.5 kg", "20\u202f000 kg"],
   );
 });
+
+it("reads tonnes, an abbreviation with a period, and Arabic and Persian digits", () => {
+  assert.equal(convertToBaseUnits(beans, { number: "2", unit: findUnit(beans, "tonnes") ?? "" }), 2_000_000);
+  for (const text of ["l.", "lt", "Ltr."]) assert.equal(findUnit({ ...beans, unit: "l" }, text), "L");
+  assert.deepEqual(["١٢٠٠", "۱۲٫۵"].flatMap(parseNumber), ["1200", "12.5"]);
+});

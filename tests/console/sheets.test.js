@@ -23,7 +23,7 @@ describeOnDevices("a superseded row", 1, ({ node, openAs }) => {
   it("is refused at the review, also if the page has not displayed the later count", async (test) => {
     const page = await openAs(test, "supervisor", "Stock");
     await startCount(page);
-    await holdRequests(page, "**/v1/waybills*");
+    await holdRequests(page, "**/v1/stocktake*");
     await commitLaterCount("diesel", 19_790);
     await reviewSheet(page, { diesel: "19995" });
     await waitForText(page.locator(".count-footer"), /Diesel: count \d+ of diesel was taken after this one/);

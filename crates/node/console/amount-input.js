@@ -37,6 +37,9 @@ export function createAmountInput(catalog, item, label, { isRequired = true, isZ
   unitSelect.ariaLabel = `Unit of ${item.name ?? item.code}`;
   const preview = createElement("output");
 
+  /** The selected unit before the text named one. */
+  let untypedUnit = "";
+
   const listNumbers = () => parseNumber(splitAmount(input.value).numberText);
   const getAmount = () => ({ number: listNumbers()[0] ?? "0", unit: unitSelect.value });
   const getQuantity = () => convertToBaseUnits(item, getAmount());
@@ -44,7 +47,7 @@ export function createAmountInput(catalog, item, label, { isRequired = true, isZ
   /** @param {Amount} amount */
   function setAmount({ number, unit }) {
     input.value = formatInputNumber(number);
-    unitSelect.value = unit;
+    [unitSelect.value, untypedUnit] = [unit, ""];
     input.dispatchEvent(new Event("input", { bubbles: true }));
   }
 
@@ -73,14 +76,22 @@ export function createAmountInput(catalog, item, label, { isRequired = true, isZ
   }
 
   /**
-   * Makes a typed unit and the selected one agree. The one that `event` changed takes precedence.
+   * Makes a typed unit and the selected one agree. The one that `event` changed takes precedence, and a typed
+   * unit ends with its text.
    * @param {Event} event
    */
   function synchronizeUnit({ target }) {
     const { numberText, unitText } = splitAmount(input.value);
     const typedUnit = findUnit(item, unitText);
-    if (typedUnit && target === unitSelect) input.value = numberText;
-    else if (typedUnit) unitSelect.value = typedUnit;
+    if (target === unitSelect) {
+      if (typedUnit) input.value = numberText;
+      untypedUnit = "";
+    } else if (typedUnit) {
+      untypedUnit ||= unitSelect.value;
+      unitSelect.value = typedUnit;
+    } else if (untypedUnit) {
+      [unitSelect.value, untypedUnit] = [untypedUnit, ""];
+    }
   }
 
   /** @param {Event} event */

@@ -27,13 +27,14 @@ export function createReasonSelect(reasonCodes) {
 }
 
 /**
- * Opens a modal form. Once edited, it is discarded only by Cancel, not by Back or Escape. If `submit` throws, the form displays the error and keeps its input.
+ * Opens a modal form. Once edited or submitted, it is discarded only by Cancel, not by Back or Escape.
+ * If `submit` throws, the form displays the error and keeps its input.
  * @param {object} options
  * @param {string} options.title
  * @param {Child[]} options.children
  * @param {HTMLElement | null} [options.confirmation] A control that overrides the error. Any other edit hides both.
  * @param {string} options.submitLabel
- * @param {(isOpen: () => boolean) => unknown} options.submit The browser may close the form while it runs.
+ * @param {() => unknown} options.submit
  * @param {() => void} [options.handleSuccess] Runs after a successful `submit` has closed the form.
  */
 export function openDialog({ title, children, confirmation = null, submitLabel, submit, handleSuccess }) {
@@ -55,9 +56,9 @@ export function openDialog({ title, children, confirmation = null, submitLabel, 
   const dialog = createElement("dialog", { ariaLabel: title, onclose: handleClose }, form);
 
   function handleClose() {
-    if (!isEdited || controls.disabled || !dialog.isConnected) return dialog.remove();
+    if (!isEdited || !dialog.isConnected) return dialog.remove();
     dialog.showModal();
-    alert.textContent = `Press ${submitLabel} to finish, or Cancel to discard the input.`;
+    if (!controls.disabled) alert.textContent = `Press ${submitLabel} to finish, or Cancel to discard the input.`;
   }
 
   // A scanner that is too slow to be recognized also ends with Enter.
@@ -72,11 +73,10 @@ export function openDialog({ title, children, confirmation = null, submitLabel, 
   };
   form.onsubmit = async (event) => {
     event.preventDefault();
-    controls.disabled = true;
+    controls.disabled = isEdited = true;
     submitButton.textContent = "Checking…";
     try {
-      await submit(() => dialog.open);
-      if (!dialog.open) return;
+      await submit();
       dialog.close();
       dialog.remove();
       handleSuccess?.();

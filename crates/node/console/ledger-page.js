@@ -83,14 +83,17 @@ export function createLedgerPage(context, children, load, intervalMs = 2000) {
     );
   }
 
+  let loadError = "";
+
   /** @param {string} message */
   function reportError(message) {
+    loadError = message;
     // The shell already displays the feed's error.
     updateText(alert, message === statusFeed.error ? "" : formatSentence(message));
     let notice = "";
     if (lastLoad?.isStale || (lastLoad && statusFeed.status?.state === "catching_up")) {
       notice = `Old data: this is what the depot's computer stored up to ${formatDate(statusFeed.lastStatus.date)}. Later entries may be missing.`;
-    } else if (lastLoad && message && !hasInvalidInput) {
+    } else if (lastLoad && (statusFeed.error || (message && !hasInvalidInput))) {
       notice = `Old data: this page was last updated on ${formatTime(lastLoad.unixMs)}.`;
     }
     updateText(staleNotice, notice);
@@ -98,6 +101,8 @@ export function createLedgerPage(context, children, load, intervalMs = 2000) {
   }
 
   const refresh = startPolling({ task: loadPage, intervalMs, reportError, signal });
+  // A page's own request may hang for longer than the feed's, or not be due yet.
+  statusFeed.addEventListener("change", () => reportError(loadError), { signal });
   queue.addEventListener("change", refresh, { signal });
   return { element, refresh };
 }

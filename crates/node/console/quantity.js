@@ -9,11 +9,14 @@ const MAX_QUANTITY = 10n ** 12n;
 const GROUPED_NUMBER =
   /^(?<integer>[1-9]\d{0,2}(?<group>[ ',.])\d{3}(\k<group>\d{3})*)((?!\k<group>)[.,](?<fraction>\d+))?$/;
 const PLAIN_NUMBER = /^(?=.*\d)(?<integer>\d*)([.,](?<fraction>\d*))?$/;
+/** The Arabic-Indic and the Persian digits. The last hexadecimal digit of each code point is its value. */
+const ARABIC_DIGITS = /[٠-٩۰-۹]/g;
 /** @type {[RegExp, string][]} The names of metric units, and their symbols. */
 const UNIT_NAMES = [
   [/^(kilo|kilogram|kilogramme)$/, "kg"],
+  [/^(tonne)$/, "t"],
   [/^(gram|gramme)$/, "g"],
-  [/^(litre|liter|ltr)$/, "l"],
+  [/^(litre|liter|ltr|lt)$/, "l"],
   [/^(millilitre|milliliter)$/, "ml"],
 ];
 
@@ -23,7 +26,13 @@ const UNIT_NAMES = [
  *   for text such as `12.000`.
  */
 export function parseNumber(text) {
-  const normalizedText = text.normalize("NFKC").trim().replaceAll("’", "'");
+  const normalizedText = text
+    .normalize("NFKC")
+    .trim()
+    .replaceAll("’", "'")
+    .replace(ARABIC_DIGITS, (digit) => String(digit.charCodeAt(0) % 16))
+    .replace("٫", ",")
+    .replaceAll("٬", "'");
   return [PLAIN_NUMBER, GROUPED_NUMBER].flatMap((pattern) => {
     const groups = pattern.exec(normalizedText)?.groups;
     if (!groups) return [];
@@ -47,6 +56,8 @@ export function formatInputNumber(number) {
 export function getUnitSizes(item) {
   const largerUnit = LARGER_UNITS.get(item.unit.toLowerCase());
   const sizes = new Map(largerUnit ? [[largerUnit, 1000]] : []).set(formatUnit(item.unit), 1);
+  const kilogramSize = sizes.get("kg");
+  if (kilogramSize) sizes.set("t", 1000 * kilogramSize);
   return new Map([...sizes, ...Object.entries(item.packs)]);
 }
 
@@ -65,7 +76,7 @@ export function splitAmount(text) {
  * @returns {string | undefined} A key of `getUnitSizes(item)`.
  */
 export function findUnit(item, unitText) {
-  const name = unitText.toLowerCase();
+  const name = unitText.toLowerCase().replace(/\.$/, "");
   const singulars = [name, name.replace(/s$/, ""), name.replace(/es$/, "")];
   const symbols = singulars.map((singular) => UNIT_NAMES.find(([pattern]) => pattern.test(singular))?.[1]);
   const units = [...getUnitSizes(item).keys()];

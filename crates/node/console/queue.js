@@ -19,7 +19,7 @@ const TAB_ID_KEY = "slotledger/v1/tab";
 const RETENTION_MS = 7 * DAY_MS;
 
 /** @returns {string} 128 random bits. `crypto.randomUUID` is unavailable over plain HTTP. */
-function generateId() {
+export function generateId() {
   const words = crypto.getRandomValues(new Uint32Array(4));
   return `${ID_PREFIX}${Array.from(words, (word) => word.toString(16).padStart(8, "0")).join("")}`;
 }
@@ -165,7 +165,26 @@ export class Queue extends EventTarget {
    * @returns {Promise<{id: string, isNew: boolean}>} If `isNew` is false, the scan selected the card's existing entry.
    */
   addEntry(request, fields = {}) {
-    return this.#insertEntry({
+    return this.#insertEntry(this.#createEntry(request, fields));
+  }
+
+  /**
+   * Saves an entry without queuing it. If this tab ends first, the next one that opens queues it.
+   * @param {EntryRequest} request
+   * @param {Partial<NewQueueEntry>} fields As for `addEntry`, whose `id` must be the same.
+   * @returns {() => void} Removes the entry from the log.
+   */
+  logEntry(request, fields) {
+    return this.#store.logEntry(this.#createEntry(request, fields));
+  }
+
+  /**
+   * @param {EntryRequest} request
+   * @param {Partial<NewQueueEntry>} fields
+   * @returns {NewQueueEntry}
+   */
+  #createEntry(request, fields) {
+    return {
       id: generateId(),
       author: this.#userName,
       createdUnixMs: Date.now(),
@@ -174,7 +193,7 @@ export class Queue extends EventTarget {
       firstTriedHeight: null,
       tabId: getTabId(),
       ...fields,
-    });
+    };
   }
 
   /**

@@ -39,7 +39,22 @@ export function createRequestPanels(context) {
   function openFillDialog(request) {
     const lines = request.lines.filter((line) => line.remaining_quantity > 0);
     const goods = lines.map(({ item, remaining_quantity: proposedQuantity }) => ({ item, proposedQuantity }));
-    openTransferDialog(context, lots, goods, request.depot);
+    openTransferDialog(context, lots, goods, request.depot, () => describeLaterFills(request));
+  }
+
+  /**
+   * @param {StockRequest} request As it was displayed.
+   * @returns {Promise<string>} What is still needed, if that has fallen since.
+   */
+  async function describeLaterFills({ depot: requester, sequence, lines }) {
+    /** @type {{requests: StockRequest[]}} */
+    const { requests } = await api.read("requests", { depot });
+    const current = requests.find((row) => row.depot === requester && row.sequence === sequence);
+    if (!current?.is_open) return "This request has been filled or withdrawn meanwhile.";
+    const remainders = current.lines
+      .filter((line, index) => line.remaining_quantity < (lines[index]?.remaining_quantity ?? 0))
+      .map(({ item, remaining_quantity: quantity }) => describeLine(catalog, { item, quantity }));
+    return remainders.length > 0 ? `Other goods have been sent meanwhile. Still needed: ${remainders.join(", ")}.` : "";
   }
 
   /** @type {Column<StockRequest>[]} */

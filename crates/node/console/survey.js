@@ -13,7 +13,7 @@ import {
   updateChildren,
   updateText,
 } from "./dom.js";
-import { formatDuration, getDepotName } from "./format.js";
+import { formatCount, formatDuration, getDepotName } from "./format.js";
 import { startPolling } from "./polling.js";
 
 /** @import { Column } from "./dom.js" */
@@ -47,6 +47,7 @@ const INITIAL_ROW_COUNT = 12;
 /** The worst comes first. */
 const REACH_BADGES = /** @type {const} */ ({
   no_links: ["stop", "No links"],
+  not_heard: ["stop", "Not heard now"],
   weak_links: ["stop", "Weak links"],
   one_gateway: ["wait", "One gateway"],
   unknown: ["neutral", "Not known yet"],
@@ -145,7 +146,7 @@ function createLinkDetails(catalog, ownDepot) {
  * @param {Context} context
  * @returns {HTMLElement}
  */
-export function createSurveyPanel({ api, catalog, signal }) {
+export function createSurveyPanel({ api, catalog, statusFeed, signal }) {
   /** @type {Column<DepotSurvey & {problem: string | null}>[]} */
   const columns = [
     {
@@ -163,19 +164,39 @@ export function createSurveyPanel({ api, catalog, signal }) {
   const [alert, summary, table] = [createAlert(), createElement("div"), createTable(columns, "", INITIAL_ROW_COUNT)];
   const details = createLinkDetails(catalog, api.session.depot);
   const getRank = (/** @type {DepotSurvey} */ { reach }) => Object.keys(REACH_BADGES).indexOf(reach);
+  /** @type {Survey | undefined} */
+  let lastSurvey;
 
   async function loadSurvey() {
     /** @type {Survey} */
     const survey = await api.getSurvey();
+    lastSurvey = survey;
+    displaySurvey(survey);
+    details.update(survey);
+  }
+
+  /** @param {Survey} survey Its measurements are averages, so they outlast a depot that has stopped. */
+  function displaySurvey(survey) {
+    const silentDepots = statusFeed.lastStatus.depots.filter((row) => row.condition === "not_heard");
+    /** @param {DepotSurvey} row */
+    const isOutdated = ({ depot, reach }) => reach === "connected" && silentDepots.some((row) => row.depot === depot);
+    const outdatedCount = survey.depots.filter(isOutdated).length;
+    const notes =
+      outdatedCount > 0
+        ? [`These figures include ${formatCount(outdatedCount, "depot")} that this depot no longer hears.`]
+        : [];
     updateChildren(
       summary,
-      describeSurvey(catalog, survey).map((text) => createElement("p", {}, text)),
+      [...describeSurvey(catalog, survey), ...notes].map((text) => createElement("p", {}, text)),
     );
-    const rows = survey.depots.map((row) => ({ ...row, problem: describeProblem(catalog, row) }));
+    const rows = survey.depots.map((row) => ({
+      ...row,
+      reach: isOutdated(row) ? /** @type {const} */ ("not_heard") : row.reach,
+      problem: describeProblem(catalog, row),
+    }));
     table.update(
       rows.sort((left, right) => getRank(left) - getRank(right) || left.good_link_count - right.good_link_count),
     );
-    details.update(survey);
   }
 
   /** @param {string} message */
@@ -183,6 +204,7 @@ export function createSurveyPanel({ api, catalog, signal }) {
     updateText(alert, message && "The links cannot be loaded. Any figures below are old.");
   }
 
+  statusFeed.addEventListener("change", () => lastSurvey && displaySurvey(lastSurvey), { signal });
   startPolling({ task: loadSurvey, intervalMs: REFRESH_INTERVAL_MS, reportError, signal });
   return createPanel("Radio links", alert, summary, table.element, details.element);
 }

@@ -11,7 +11,7 @@ import { openEntryDialog } from "./entry-dialog.js";
 import { createGoodsFields } from "./goods.js";
 import { createPastTimeInput, createTimeInput } from "./time-input.js";
 
-/** @import { Catalog, Context, EntryRequest, Lot, Waybill } from "../types.js" */
+/** @import { Catalog, Context, EntryRequest, Line, Lot, Prediction, Waybill } from "../types.js" */
 
 /**
  * @param {Waybill} waybill
@@ -79,7 +79,10 @@ export function openConfirmDialog(context, waybill, stocktake) {
   /** @returns {EntryRequest[]} */
   function createRequests() {
     const excessRow = rows.find(({ line, getQuantity }) => getQuantity() > line.quantity);
-    if (excessRow) throw new Error(`Only ${describeLine(catalog, excessRow.line)} is in transit.`);
+    if (excessRow) {
+      const advice = `Confirm that much, and ask ${senderName} to book a second waybill for the rest.`;
+      throw new Error(`Only ${describeLine(catalog, excessRow.line)} is in transit. ${advice}`);
+    }
     const [remainder, choice] = [describeRemainder(), remainderSelect.value];
     if (remainder && !choice) throw new Error(`Choose what happens to the remainder: ${remainder}.`);
     if (!remainder && choice) {
@@ -136,9 +139,18 @@ export function openTakeBackDialog(context, waybill) {
   const goods = listRemainingLines(waybill).map((line) => describeLine(context.catalog, line));
   const hint = createHint(`Only if the goods are back at this depot: ${goods.join(", ")}.`);
   const time = createTimeInput(context, "When did the goods come back?");
-  openEntryDialog(context, `Take back waybill ${waybill.sender}-${waybill.waybill}`, [hint, time.element], () => ({
-    kind: "return",
-    waybill: waybill.waybill,
-    occurred_on: time.getValue(),
-  }));
+  const title = `Take back waybill ${waybill.sender}-${waybill.waybill}`;
+  const createRequest = () => ({ kind: "return", waybill: waybill.waybill, occurred_on: time.getValue() });
+  /** @param {Line[]} lines */
+  const sumQuantities = (lines) => lines.reduce((sum, { quantity }) => sum + Number(quantity), 0);
+
+  /** @param {Prediction} prediction */
+  function describeChange({ movements }) {
+    const lines = movements.filter(({ kind, quantity }) => kind === "transfer_out" && quantity > 0);
+    if (sumQuantities(lines) === sumQuantities(listRemainingLines(waybill))) return "";
+    const text = lines.map((line) => describeLine(context.catalog, line)).join(", ");
+    return `The receiver has changed this waybill meanwhile. This takes back ${text}.`;
+  }
+
+  openEntryDialog(context, title, [hint, time.element], createRequest, undefined, describeChange);
 }

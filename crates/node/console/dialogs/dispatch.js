@@ -19,7 +19,7 @@ import { createTimeInput } from "./time-input.js";
  * @param {Lot} row
  * @returns {string}
  */
-function describeLotOption(catalog, row) {
+export function describeLotOption(catalog, row) {
   const state = row.is_recalled ? "RECALLED " : row.is_expired ? "EXPIRED " : isHeld(row) ? "ON HOLD " : "";
   return `${state}${row.lot}: ${formatQuantity(catalog, row.item, row.quantity)}, ${formatDate(row.expires_on)}`;
 }
@@ -61,8 +61,9 @@ function createLoadLine(catalog, lots, { item, lot, expires_on: expiresOn, propo
  * @param {Lot[]} lots This depot's lots.
  * @param {ProposedGoods[]} [firstGoods]
  * @param {number} [counterparty]
+ * @param {() => Promise<string>} [describeChange] Why `firstGoods` are outdated, or the empty string.
  */
-export function openTransferDialog(context, lots, firstGoods = [], counterparty) {
+export function openTransferDialog(context, lots, firstGoods = [], counterparty, describeChange) {
   const { catalog } = context;
   const depotSelect = createCounterpartySelect(context, [], counterparty);
   const reference = Object.assign(createScannableInput(), {
@@ -77,11 +78,12 @@ export function openTransferDialog(context, lots, firstGoods = [], counterparty)
     ...lines.elements,
     time.element,
   ];
-  openEntryDialog(context, "Send goods", children, () => ({
+  const createRequest = () => ({
     kind: "transfer",
     counterparty: Number(depotSelect.value),
     reference: reference.value.trim() || undefined,
     ...createGoodsFields(lines.getLines()),
     occurred_on: time.getValue(),
-  }));
+  });
+  openEntryDialog(context, "Send goods", children, createRequest, undefined, describeChange);
 }

@@ -1,4 +1,7 @@
-/** @file The checks between a dialog's Submit and the queue. A failed check leaves the dialog open with its input. */
+/**
+ * @file The checks between a dialog's Submit and the queue. A failed check leaves the dialog open with its input.
+ * While the node is asked, the entry is in the queue's log, so it survives a closed tab.
+ */
 
 import { INVALID_REQUEST_STATUSES, POSTPONED_MESSAGE_TEXT, hasStatus, isPostponedMessage, isQuestion } from "../api.js";
 import { createElement } from "../dom.js";
@@ -7,6 +10,8 @@ import { awaitsIssue, isIssue } from "../entry.js";
 import { formatSentence } from "../format.js";
 import { openDialog } from "../forms.js";
 import { askQuestion } from "../question.js";
+import { generateId } from "../queue.js";
+import { describeDoubtfulDate } from "./date-check.js";
 
 /** @import { Child } from "../dom.js" */
 /** @import { Catalog, Context, EntryRequest, NewQueueEntry, Prediction } from "../types.js" */
@@ -41,18 +46,28 @@ export function createCheck({ api, queue, displayedHeight = api.getKnownHeight()
  * @param {Context} context
  * @param {EntryRequest} request
  * @param {Check} [check]
- * @param {() => boolean} [isOpen] No question is asked once it returns false.
+ * @param {object} [options]
+ * @param {() => boolean} [options.isOpen] No question is asked once it returns false.
+ * @param {(request: EntryRequest, fields: Partial<NewQueueEntry>) => () => void} [options.logRequest] Saves the request
+ *   while the node is asked, and returns the function that ends that.
  * @returns {Promise<CheckedRequest | null>} `null` if the user has cancelled.
  */
-export async function checkRequest(context, request, check = createCheck(context), isOpen = () => true) {
+export async function checkRequest(
+  context,
+  request,
+  check = createCheck(context),
+  { isOpen = () => true, logRequest } = {},
+) {
   const duplicateCheck = { displayedHeight: check.displayedHeight, displayedDate: context.statusFeed.lastStatus.date };
   const ownCounts = request.kind !== "count" && { distinct_from: { ids: check.ownCountIds } };
   const answers = {};
   let prediction = null;
   for (;;) {
     const answeredRequest = { ...ownCounts, ...request, ...answers };
+    const removeFromLog = logRequest?.(answeredRequest, { duplicateCheck, answers });
     try {
-      prediction = await context.api.predictOutcome(answeredRequest, { createdUnixMs: Date.now(), duplicateCheck });
+      const reply = context.api.predictOutcome(answeredRequest, { createdUnixMs: Date.now(), duplicateCheck });
+      prediction = await reply.finally(removeFromLog);
     } catch (error) {
       if (!isQuestion(error)) {
         if (hasStatus(error, ...INVALID_REQUEST_STATUSES)) throw error;
@@ -86,8 +101,11 @@ function describeWarning(catalog, prediction) {
  * @param {() => EntryRequest | EntryRequest[] | Promise<EntryRequest | EntryRequest[]>} createRequests Only the first
  *   request is checked. The others are sent if it is applied.
  * @param {(ids: string[], answers: Record<string, any>) => void} [handleSuccess]
+ * @param {(prediction: Prediction) => string | Promise<string>} [describeChange] What others have changed since the
+ *   dialog opened, or the empty string.
  */
-export function openEntryDialog(context, title, children, createRequests, handleSuccess) {
+export function openEntryDialog(context, title, children, createRequests, handleSuccess, describeChange) {
+  const { catalog, queue } = context;
   const check = createCheck(context);
   const overrideInput = createElement("input", { type: "checkbox" });
   const override = createElement("label", { className: "checkbox", hidden: true }, overrideInput, "Submit it anyway");
@@ -97,26 +115,53 @@ export function openEntryDialog(context, title, children, createRequests, handle
   /** @type {string[]} */
   const ids = [];
 
-  /** @param {() => boolean} isOpen */
-  async function submit(isOpen) {
+  /**
+   * @param {CheckedRequest} checked
+   * @returns {Promise<string>} An entry whose checks get no reply is queued like one without a prediction.
+   */
+  async function findWarning({ request, prediction }) {
+    const warning = describeWarning(catalog, prediction);
+    if (warning) return warning;
+    const checks = [describeDoubtfulDate(context, request, prediction), prediction && describeChange?.(prediction)];
+    const results = await Promise.allSettled(checks);
+    return results.flatMap((result) => (result.status === "fulfilled" && result.value) || []).join(" ");
+  }
+
+  async function submit() {
     const [request, ...dependentRequests] = [await createRequests()].flat();
     if (!request) throw new Error("Enter a quantity.");
     // An edit hides the override, so the earlier answers are those of this request.
     const isOverridden = !override.hidden && overrideInput.checked;
     if (!isOverridden) answers = {};
-    const checked = await checkRequest(context, { ...request, ...answers }, check, isOpen);
+    const entryIds = [request, ...dependentRequests].map(generateId);
+    /** @type {(first: EntryRequest, fields: Partial<NewQueueEntry>) => [EntryRequest, Partial<NewQueueEntry>][]} */
+    const listEntries = (first, fields) =>
+      [first, ...dependentRequests].map((each, index) => [
+        each,
+        index === 0
+          ? { ...fields, id: entryIds[0], answers: { ...answers, ...fields.answers } }
+          : { id: entryIds[index], prerequisiteId: entryIds[0] },
+      ]);
+    /** @type {(first: EntryRequest, fields: Partial<NewQueueEntry>) => () => void} */
+    const logRequest = (first, fields) => {
+      const removers = listEntries(first, fields).map((entry) => queue.logEntry(...entry));
+      return () => removers.forEach((removeFromLog) => removeFromLog());
+    };
+    const checked = await checkRequest(context, { ...request, ...answers }, check, { logRequest });
     if (!checked) throw new Error("Nothing was recorded.");
     Object.assign(answers, checked.answers);
-    const warning = describeWarning(context.catalog, checked.prediction);
-    if (warning && (!isOverridden || warning !== displayedWarning)) {
-      displayedWarning = warning;
-      overrideInput.checked = override.hidden = false;
-      throw new Error(warning);
+    const removeFromLog = logRequest(checked.request, checked.fields);
+    try {
+      const warning = await findWarning(checked);
+      if (warning && (!isOverridden || warning !== displayedWarning)) {
+        displayedWarning = warning;
+        overrideInput.checked = override.hidden = false;
+        throw new Error(warning);
+      }
+      for (const entry of listEntries(checked.request, checked.fields)) ids.push((await queue.addEntry(...entry)).id);
+    } finally {
+      removeFromLog();
     }
-    const { id } = await context.queue.addEntry(checked.request, { ...checked.fields, answers });
-    ids.push(id);
-    for (const dependentRequest of dependentRequests)
-      ids.push((await context.queue.addEntry(dependentRequest, { prerequisiteId: id })).id);
     if (isIssue(request)) location.hash = "#counter";
     scrollTo(0, 0);
   }

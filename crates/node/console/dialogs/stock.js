@@ -4,6 +4,7 @@ import { createAmountInput } from "../amount-input.js";
 import { createField, createHint } from "../dom.js";
 import { formatDate, getItem, getItemName } from "../format.js";
 import { LOSS_REASONS, createChoiceSelect, createReasonSelect } from "../forms.js";
+import { describeLotOption } from "./dispatch.js";
 import { openEntryDialog } from "./entry-dialog.js";
 import { createGoodsFields } from "./goods.js";
 import { createDateInput, createTimeInput } from "./time-input.js";
@@ -17,18 +18,19 @@ import { createDateInput, createTimeInput } from "./time-input.js";
  * @param {object} options
  * @param {string} options.verb Starts the title.
  * @param {string} options.timeLegend
- * @param {HTMLElement} options.field
+ * @param {HTMLElement[]} options.fields
+ * @param {() => Lot | undefined} [options.getRow] The lot, if `goods` is none.
  * @param {() => EntryRequest} options.getFields
  */
-function openQuantityDialog(context, goods, { verb, timeLegend, field, getFields }) {
+function openQuantityDialog(context, goods, { verb, timeLegend, fields, getRow, getFields }) {
   const { catalog } = context;
   const row = "lot" in goods ? goods : undefined;
   const amount = createAmountInput(catalog, getItem(catalog, goods.item), "Quantity");
   const time = createTimeInput(context, timeLegend);
   const title = `${verb} ${getItemName(catalog, goods.item)}${row ? `, lot ${row.lot}` : ""}`;
-  openEntryDialog(context, title, [amount.element, field, time.element], () => ({
+  openEntryDialog(context, title, [amount.element, ...fields, time.element], () => ({
     ...getFields(),
-    ...createGoodsFields([{ item: goods.item, quantity: amount.getQuantity(), row }]),
+    ...createGoodsFields([{ item: goods.item, quantity: amount.getQuantity(), row: row ?? getRow?.() }]),
     occurred_on: time.getValue(),
   }));
 }
@@ -43,7 +45,7 @@ export function openSupplyDialog(context, goods) {
   openQuantityDialog(context, goods, {
     verb: "Supply",
     timeLegend: "When are the goods handed over?",
-    field: createField("Recipient", recipient),
+    fields: [createField("Recipient", recipient)],
     getFields: () => ({ kind: "issue", recipient: recipient.value }),
   });
 }
@@ -51,13 +53,21 @@ export function openSupplyDialog(context, goods) {
 /**
  * @param {Context} context
  * @param {Balance | Lot} goods
+ * @param {Lot[]} lots This depot's lots.
  */
-export function openWriteOffDialog(context, goods) {
+export function openWriteOffDialog(context, goods, lots) {
+  const rows = lots.filter(({ item }) => item === goods.item);
+  /** @type {[string, string][]} */
+  const lotOptions = rows.map((row) => [row.lot, describeLotOption(context.catalog, row)]);
+  const lotSelect = createChoiceSelect([...lotOptions, ["(none)", "A lot that is no longer in stock"]]);
+  const needsLot = !("lot" in goods) && getItem(context.catalog, goods.item).is_lot_tracked;
   const reason = createReasonSelect(["recalled", "scooping_loss", ...LOSS_REASONS]);
   openQuantityDialog(context, goods, {
     verb: "Write off",
     timeLegend: "When did the goods leave the stock?",
-    field: createField("Reason", reason),
+    fields: [...(needsLot ? [createField("Lot", lotSelect)] : []), createField("Reason", reason)],
+    // Without a lot, the node asks which of the former ones it was.
+    getRow: () => rows[lotSelect.selectedIndex - 1],
     getFields: () => ({ kind: "write_off", reason_code: reason.value }),
   });
 }

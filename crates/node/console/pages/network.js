@@ -166,9 +166,13 @@ export function createNetworkPage(context) {
     );
     if (!status) return;
 
+    const hasFewDepots = status.state === "ready" && status.heard_nodes.length < status.quorum;
+    const note = hasFewDepots
+      ? " Entries were confirmed a moment ago, but will wait unless others are reached by relay."
+      : "";
     updateText(
       counts,
-      `${status.heard_nodes.length} of ${status.member_count} active depots are heard; ${status.quorum} are needed.`,
+      `${status.heard_nodes.length} of ${status.member_count} active depots are heard; ${status.quorum} are needed.${note}`,
     );
     depotTable.update(status.depots.toSorted((left, right) => getSortKey(left) - getSortKey(right)));
     if (details.element.open) details.update(status);

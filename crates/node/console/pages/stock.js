@@ -31,10 +31,8 @@ export function createStockPage(context) {
 
   /** @param {Balance | Lot} goods */
   function renderActions(goods) {
-    const item = findItem(catalog, goods.item);
-    if (!item || goods.depot !== api.session.depot || !hasRole("clerk")) return [];
+    if (!findItem(catalog, goods.item) || goods.depot !== api.session.depot || !hasRole("clerk")) return [];
     const isLot = "lot" in goods;
-    const isCorrectable = hasRole("supervisor") && item.is_lot_tracked === isLot;
     return [
       !isLot && createButton("Receive", () => openReceiveDialog(context, goods.item, incomingWaybills)),
       createButton("Transfer", () => openTransferDialog(context, lots, [goods])),
@@ -44,8 +42,8 @@ export function createStockPage(context) {
         isHeld(goods) &&
         hasRole("supervisor") &&
         createButton("Release", () => openReleaseDialog(context, goods)),
-      isCorrectable && createButton("Write off", () => openWriteOffDialog(context, goods)),
-      isCorrectable && isLot && createButton("Correct expiry", () => openExpiryDialog(context, goods)),
+      hasRole("supervisor") && createButton("Write off", () => openWriteOffDialog(context, goods, lots)),
+      hasRole("supervisor") && isLot && createButton("Correct expiry", () => openExpiryDialog(context, goods)),
     ];
   }
 

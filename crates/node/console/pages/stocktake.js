@@ -17,10 +17,10 @@ import { openDialog } from "../forms.js";
 import { createLedgerPage } from "../ledger-page.js";
 import { describeError } from "../polling.js";
 import { describeCutOff, renderPaperSheet } from "../stocktake/paper.js";
-import { fetchRecentEntries, isConfirmation, renderRecentEntries } from "../stocktake/recent-entries.js";
+import { fetchRecentEntries, renderRecentEntries } from "../stocktake/recent-entries.js";
 import { reviewCounts } from "../stocktake/review.js";
 import { createRowInputs } from "../stocktake/rows.js";
-import { fetchSheet, getStorageKey, getWaybillName, loadSheet, saveSheet } from "../stocktake/sheet.js";
+import { fetchSheet, getStorageKey, loadSheet, saveSheet } from "../stocktake/sheet.js";
 import { renderWaybills } from "../stocktake/waybills.js";
 
 /** @import { EditSheet, Sheet } from "../stocktake/sheet.js" */
@@ -128,10 +128,10 @@ export function createStocktakePage(context) {
 
   /** @param {Sheet} openSheet */
   function updateTicks(openSheet) {
-    updateChildren(waybillList, renderWaybills(context, openSheet, editSheet, reportError));
+    updateChildren(waybillList, renderWaybills(context, openSheet, editSheet));
     updateChildren(entryList, renderRecentEntries(catalog, openSheet, recentEntries, editSheet));
     entryPanel.hidden = entryList.childElementCount === 0;
-    waybillPanel.hidden = openSheet.waybills.length === 0;
+    waybillPanel.hidden = waybillList.childElementCount === 0;
     paper.replaceChildren(renderPaperSheet(context, openSheet));
   }
 
@@ -142,7 +142,7 @@ export function createStocktakePage(context) {
 
   /** @param {Sheet} openSheet */
   function renderSheet(openSheet) {
-    const { elements, listCounts } = createRowInputs(catalog, openSheet, editSheet);
+    const { elements, listCounts } = createRowInputs(context, openSheet, editSheet);
     const footer = createElement(
       "div",
       { className: "count-footer" },
@@ -184,18 +184,25 @@ export function createStocktakePage(context) {
   addEventListener("storage", ({ key }) => key === getStorageKey(api) && displaySheet(loadSheet(api)), { signal });
   // A sender may book a waybill after its truck has arrived.
   return createLedgerPage(context, [content], async (read) => {
-    const [{ depot }, loadedSheet] = [api.session, sheet];
-    /** @type {{waybills: Waybill[]}} */
-    const { waybills } = await read("waybills", { depot });
+    const loadedSheet = sheet;
+    const sentIds = context.queue.entries.filter(({ state }) => state !== "queued").map(({ id }) => id);
+    /** @type {{waybills: Waybill[]}} What remains after the pending entries too. */
+    const { waybills } = await read(
+      loadedSheet ? "stocktake" : "waybills",
+      loadedSheet ? {} : { depot: api.session.depot },
+    );
     const entries = loadedSheet && (await fetchRecentEntries(api, loadedSheet));
     if (!sheet || !entries || sheet !== loadedSheet) return;
-    const names = sheet.waybills.map(getWaybillName);
-    const newWaybills = waybills
-      .filter((row) => row.is_open && row.receiver === depot && !names.includes(getWaybillName(row)))
-      .filter((row) => !entries.earlier.some(({ entry }) => isConfirmation(entry, row)));
-    sheet.waybills.push(...newWaybills);
-    if (newWaybills.length > 0) saveSheet(api, sheet);
-    recentEntries = entries.later;
+    // The reply may lack what this device has not sent, or has sent only just now.
+    const settlements = context.queue.entries.filter(({ id }) => !sentIds.includes(id)).map(({ request }) => request);
+    const openWaybills = waybills.filter(
+      (row) => !settlements.some(({ counterparty, waybill }) => counterparty === row.sender && waybill === row.waybill),
+    );
+    if (JSON.stringify(openWaybills) !== JSON.stringify(sheet.waybills)) {
+      sheet.waybills = openWaybills;
+      saveSheet(api, sheet);
+    }
+    recentEntries = entries;
     updateTicks(sheet);
   }).element;
 }

@@ -1,8 +1,8 @@
 /** @file The access tokens of this depot's staff. */
 
-import { createAlert, createButton, createElement, createField, createHint, createPanel, createTable } from "../dom.js";
+import { createButton, createElement, createField, createHint, createPanel, createTable } from "../dom.js";
 import { createChoiceSelect, openDialog } from "../forms.js";
-import { startPolling } from "../polling.js";
+import { createLedgerPage } from "../ledger-page.js";
 
 /** @import { Column } from "../dom.js" */
 /** @import { Context, Role } from "../types.js" */
@@ -33,7 +33,8 @@ function renderSecret({ name, token }) {
  * @param {Context} context
  * @returns {HTMLElement}
  */
-export function createTokensPage({ api, signal }) {
+export function createTokensPage(context) {
+  const { api } = context;
   const secret = createElement("div");
 
   function openAddDialog() {
@@ -74,13 +75,9 @@ export function createTokensPage({ api, signal }) {
       className: "actions",
     },
   ];
-  const [table, alert] = [createTable(columns, "This depot has no tokens."), createAlert()];
-  const refresh = startPolling({
-    task: async () => table.update((await api.read("tokens")).tokens),
-    intervalMs: REFRESH_INTERVAL_MS,
-    reportError: (message) => (alert.textContent = message),
-    signal,
-  });
+  const table = createTable(columns, "This depot has no tokens.");
   const panel = createPanel("Tokens", createButton("Add a token", openAddDialog, "inline"), table.element);
-  return createElement("div", {}, alert, secret, panel);
+  const loadTokens = async (/** @type {Context["api"]["read"]} */ read) => table.update((await read("tokens")).tokens);
+  const { element, refresh } = createLedgerPage(context, [secret, panel], loadTokens, REFRESH_INTERVAL_MS);
+  return element;
 }

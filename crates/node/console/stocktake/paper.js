@@ -4,7 +4,8 @@ import { describeWaybill } from "../dialogs/arrival.js";
 import { createElement, createHint } from "../dom.js";
 import { formatDate, formatQuantity, getDepotName, getItemName } from "../format.js";
 import { convertToAmount } from "../quantity.js";
-import { getWaybillName, groupRows } from "./sheet.js";
+import { groupRows } from "./sheet.js";
+import { listTickedWaybills } from "./waybills.js";
 
 /** @import { Context } from "../types.js" */
 /** @import { Sheet } from "./sheet.js" */
@@ -44,10 +45,10 @@ export function renderPaperSheet({ api, catalog }, sheet) {
     const spareRows = Array(item.is_lot_tracked ? SPARE_ROW_COUNT : 0).fill([name, "", "", "", "", unit]);
     return [...bookRows, ...spareRows];
   });
-  const waybills = sheet.waybills.map((waybill) => {
-    const box = getWaybillName(waybill) in sheet.ticks ? "☑" : "☐";
-    return createElement("p", {}, `${box} ${describeWaybill(catalog, waybill)}`);
-  });
+  const waybills = [
+    ...listTickedWaybills(catalog, sheet).map(({ text }) => `☑ ${text}`),
+    ...sheet.waybills.map((waybill) => `☐ ${describeWaybill(catalog, waybill)}`),
+  ].map((text) => createElement("p", {}, text));
   const blanks = ["Counted by", "Checked by", "Typed in by"].map((label) => createElement("span", {}, label));
   return createElement(
     "section",

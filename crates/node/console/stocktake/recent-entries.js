@@ -9,7 +9,7 @@ import { getSubmissionState } from "../entry.js";
 import { addTick, removeTick } from "./sheet.js";
 
 /** @import { Api } from "../api.js" */
-/** @import { Catalog, EntryRequest, Submission, Waybill } from "../types.js" */
+/** @import { Catalog, EntryRequest, Submission } from "../types.js" */
 /** @import { EditSheet, Sheet } from "./sheet.js" */
 
 /**
@@ -24,15 +24,6 @@ function isDocument({ kind, counterparty }) {
 }
 
 /**
- * @param {EntryRequest} entry
- * @param {Waybill} waybill
- * @returns {boolean}
- */
-export function isConfirmation(entry, { sender, waybill }) {
-  return entry.kind === "confirm" && entry.counterparty === sender && entry.waybill === waybill;
-}
-
-/**
  * @param {Submission} submission
  * @returns {string} The key of its tick. A pending entry has no sequence number.
  */
@@ -43,8 +34,8 @@ function getTickName({ id }) {
 /**
  * @param {Api} api
  * @param {Sheet} sheet
- * @returns {Promise<{earlier: Submission[], later: Submission[]}>} The depot's entries without a card: those before the
- *   cut-off that are still pending, and those since that stand, are pending or are ticked.
+ * @returns {Promise<Submission[]>} The depot's entries without a card since the cut-off that stand, are pending or are
+ *   ticked.
  */
 export async function fetchRecentEntries(api, { afterSequence, date, ticks }) {
   /** @param {Submission} submission */
@@ -57,10 +48,7 @@ export async function fetchRecentEntries(api, { afterSequence, date, ticks }) {
   /** @param {Submission} submission */
   const isListed = (submission) =>
     getTickName(submission) in ticks || ["pending", "applied"].includes(getSubmissionState(submission));
-  return {
-    earlier: submissions.filter((each) => precedesCutOff(each) && getSubmissionState(each) === "pending"),
-    later: submissions.filter((each) => each.id && !precedesCutOff(each) && isListed(each)),
-  };
+  return submissions.filter((each) => each.id && !precedesCutOff(each) && isListed(each));
 }
 
 /**
@@ -71,10 +59,10 @@ export async function fetchRecentEntries(api, { afterSequence, date, ticks }) {
  * @returns {HTMLElement[]}
  */
 export function renderRecentEntries(catalog, sheet, recentEntries, editSheet) {
-  /** @param {EntryRequest} entry */
-  const hasListedWaybill = (entry) => sheet.waybills.some((waybill) => isConfirmation(entry, waybill));
+  const waybillTicks = Object.entries(sheet.ticks).filter(([name]) => name.startsWith("Waybill"));
+  const confirmedIds = waybillTicks.flatMap(([, entries]) => entries.map(({ id }) => id));
   const documents = recentEntries.filter(
-    ({ entry }) => !hasListedWaybill(entry) && isDocument(entry) && !/^\d/.test(entry.occurred_on ?? ""),
+    ({ id, entry }) => !confirmedIds.includes(id) && isDocument(entry) && !/^\d/.test(entry.occurred_on ?? ""),
   );
   // The node asks about the entries of a count that has only a date.
   return (sheet.afterSequence === null ? [] : documents.toReversed()).map((submission) => {

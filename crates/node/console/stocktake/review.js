@@ -33,7 +33,7 @@ function fetchCountedIds({ api }, sheet) {
       const submission = await api.findSubmission(id, COMMIT_WAIT_S);
       if (submission && !["rejected", "unknown"].includes(getSubmissionState(submission))) return id;
       const subject = name.startsWith("Waybill") ? name : "A ticked entry";
-      throw new Error(`${subject} is not confirmed. See its result on this page, or untick it and tick it again.`);
+      throw new Error(`${subject} is not confirmed. See its result on this page, or untick it.`);
     }),
   );
   return Promise.all(ids);
@@ -80,9 +80,11 @@ async function checkCounts(context, sheet, counts) {
   for (const count of counts) {
     const request = { ...createCountRequest(sheet, count, countedIds, lots), ...sharedAnswers };
     const name = describeRow(catalog, count.row);
-    const checked = await checkRequest(context, request, check, () => !context.signal.aborted).catch((error) => {
-      throw hasStatus(error, 422) ? new Error(`${name}: ${describeError(error)}`) : error;
-    });
+    const checked = await checkRequest(context, request, check, { isOpen: () => !context.signal.aborted }).catch(
+      (error) => {
+        throw hasStatus(error, 422) ? new Error(`${name}: ${describeError(error)}`) : error;
+      },
+    );
     if (!checked) return null;
     if (!checked.prediction) throw new Error("The depot's computer is not ready. The sheet is saved; submit it later.");
     if (checked.prediction.reason) throw new Error(`${name} would be refused: ${checked.prediction.reason}`);

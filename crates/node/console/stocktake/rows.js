@@ -1,15 +1,17 @@
 /** @file The inputs of a stocktake sheet: one for each item and lot. */
 
 import { createAmountInput } from "../amount-input.js";
+import { INVALID_REQUEST_STATUSES, hasStatus } from "../api.js";
 import { createDateInput } from "../dialogs/time-input.js";
 import { createButton, createElement, createField, createHint } from "../dom.js";
 import { formatDate, formatQuantity, getItemName } from "../format.js";
 import { LOSS_REASONS, createReasonSelect, openDialog } from "../forms.js";
+import { splitAmount } from "../quantity.js";
 import { createScannableInput } from "../scanner.js";
 import { describeRow, renderDifference } from "./difference.js";
 import { addToBook, findRow, groupRows } from "./sheet.js";
 
-/** @import { Catalog, Item } from "../types.js" */
+/** @import { Catalog, Context, Item } from "../types.js" */
 /** @import { Count } from "./difference.js" */
 /** @import { EditSheet, Sheet, SheetRow } from "./sheet.js" */
 
@@ -53,26 +55,32 @@ function createRowInput(catalog, item, row, isBookKnown) {
   const book = createElement("div", { className: "book" }, createHint(bookText + describeExpiry(row)), difference);
   const properties = { className: "count-row", role: "group", ariaLabel: `Count of ${name}`, oninput: updateRow };
   const element = createElement("div", properties, amount.element, book, reasonField);
-  if (row.input) [amount.input.value, amount.unitSelect.value] = [row.input.text, row.input.unit];
+  amount.input.value = row.input?.text ?? "";
+  if (row.input && !splitAmount(row.input.text).unitText) amount.unitSelect.value = row.input.unit;
   amount.input.dispatchEvent(new Event("input", { bubbles: true }));
   return { element, getCount };
 }
 
 /**
- * @param {Catalog} catalog
+ * @param {Context} context
  * @param {string} item
  * @param {EditSheet} editSheet
  */
-function openLotDialog(catalog, item, editSheet) {
+function openLotDialog({ api, catalog }, item, editSheet) {
   const lot = createScannableInput();
   const expiry = createDateInput();
 
-  /** @param {Sheet} sheet */
-  function addLot(sheet) {
+  async function addLot() {
     const goods = { item, lot: lot.value.trim().toUpperCase(), expires_on: expiry.value };
     if (!goods.lot) throw new Error("Enter the lot's code.");
-    if (findRow(sheet, goods)) throw new Error(`Lot ${goods.lot} has a row already. Count all of it there.`);
-    addToBook(sheet, goods, 0);
+    // The node knows which codes are valid. Any other failure is left to the review.
+    await api.predictOutcome({ kind: "hold_lot", item, lot: goods.lot }).catch((error) => {
+      if (hasStatus(error, ...INVALID_REQUEST_STATUSES)) throw error;
+    });
+    editSheet((sheet) => {
+      if (findRow(sheet, goods)) throw new Error(`Lot ${goods.lot} has a row already. Count all of it there.`);
+      addToBook(sheet, goods, 0);
+    });
   }
 
   openDialog({
@@ -83,24 +91,25 @@ function openLotDialog(catalog, item, editSheet) {
       createField("Expiry date", expiry),
     ],
     submitLabel: "Save",
-    submit: () => editSheet(addLot),
+    submit: addLot,
   });
 }
 
 /**
- * @param {Catalog} catalog
+ * @param {Context} context
  * @param {Sheet} sheet Its rows receive each edit.
  * @param {EditSheet} editSheet
  * @returns {{elements: HTMLElement[], listCounts: () => Count[]}}
  */
-export function createRowInputs(catalog, sheet, editSheet) {
+export function createRowInputs(context, sheet, editSheet) {
+  const { catalog } = context;
   const groups = groupRows(catalog, sheet).map(({ item, rows }) => ({
     item,
     inputs: rows.map((row) => createRowInput(catalog, item, row, !sheet.isEarlier)),
   }));
   /** @param {string} code */
   const createLotButton = (code) =>
-    createButton(`Another lot of ${getItemName(catalog, code)}`, () => openLotDialog(catalog, code, editSheet));
+    createButton(`Another lot of ${getItemName(catalog, code)}`, () => openLotDialog(context, code, editSheet));
   return {
     elements: groups.flatMap(({ item, inputs }) => [
       ...inputs.map(({ element }) => element),

@@ -23,7 +23,7 @@
  * @property {number | string | null} afterSequence The depot's last entry before the cut-off, if there is one and it is known.
  * @property {boolean} isEarlier Whether the cut-off precedes the sheet. The rows' `bookQuantity` is then meaningless.
  * @property {SheetRow[]} rows
- * @property {Waybill[]} waybills Those that were open at the cut-off or have been since.
+ * @property {Waybill[]} waybills What the node still has in transit to this depot.
  * @property {Record<string, TickedEntry[]>} ticks By the name of a waybill or an entry: what was booked after the cut-off
  *   but precedes it.
  */

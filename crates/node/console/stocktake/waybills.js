@@ -1,12 +1,12 @@
-/** @file The waybills of a stocktake sheet. A tick states that the count includes a waybill's goods, and confirms it. */
+/** @file The goods in transit on a stocktake sheet. A tick states that the count includes them, and confirms them. */
 
 import { describeWaybill, openConfirmDialog } from "../dialogs/arrival.js";
 import { createElement } from "../dom.js";
+import { describeLine } from "../entry-text.js";
 import { getLines } from "../entry.js";
-import { fetchRecentEntries, isConfirmation } from "./recent-entries.js";
 import { addTick, getWaybillName, removeTick } from "./sheet.js";
 
-/** @import { Context, EntryRequest, Line, Waybill } from "../types.js" */
+/** @import { Catalog, Context, Line, Waybill } from "../types.js" */
 /** @import { EditSheet, Sheet, StockChange } from "./sheet.js" */
 
 /**
@@ -23,56 +23,66 @@ function splitByLot(waybill, { item, lot, quantity }) {
 }
 
 /**
- * @param {Sheet} sheet
- * @param {Waybill} waybill
- * @param {{id: string, entry: EntryRequest}[]} entries Those that settled `waybill`.
- */
-function tickWaybill(sheet, waybill, entries) {
-  const confirmations = entries
-    .filter(({ entry }) => entry.kind === "confirm")
-    .map(({ id, entry }) => ({ id, lines: getLines(entry).flatMap((line) => splitByLot(waybill, line)) }));
-  addTick(sheet, getWaybillName(waybill), confirmations);
-}
-
-/**
- * Confirms `waybill`, unless someone else has done that since the cut-off.
  * @param {Context} context
  * @param {Sheet} sheet
  * @param {Waybill} waybill
  * @param {EditSheet} editSheet
  */
-async function confirmWaybill(context, sheet, waybill, editSheet) {
-  const confirmations = (await fetchRecentEntries(context.api, sheet)).later.filter(({ entry }) =>
-    isConfirmation(entry, waybill),
-  );
-  if (confirmations.length > 0) return editSheet((stored) => tickWaybill(stored, waybill, confirmations));
+function confirmWaybill(context, sheet, waybill, editSheet) {
   openConfirmDialog(context, waybill, {
     date: sheet.date,
     handleSuccess(ids) {
-      const entries = context.queue.entries.flatMap(({ id, request }) =>
-        ids.includes(id) ? { id, entry: request } : [],
-      );
-      editSheet((stored) => tickWaybill(stored, waybill, entries));
+      const confirmations = context.queue.entries
+        .filter(({ id, request }) => ids.includes(id) && request.kind === "confirm")
+        .map(({ id, request }) => ({ id, lines: getLines(request).flatMap((line) => splitByLot(waybill, line)) }));
+      const name = getWaybillName(waybill);
+      editSheet((stored) => {
+        addTick(stored, name, [...(stored.ticks[name] ?? []), ...confirmations]);
+        stored.waybills = stored.waybills.filter((other) => getWaybillName(other) !== name);
+      });
     },
   });
 }
 
 /**
+ * @param {Catalog} catalog
+ * @param {Sheet} sheet
+ * @returns {{name: string, text: string}[]} The waybills that were confirmed on `sheet`.
+ */
+export function listTickedWaybills(catalog, { ticks }) {
+  return Object.entries(ticks).flatMap(([name, entries]) => {
+    const goods = entries.flatMap(({ lines }) => lines).map((line) => describeLine(catalog, line));
+    return name.startsWith("Waybill")
+      ? { name, text: `${name} is confirmed: ${goods.join(", ") || "nothing kept"}` }
+      : [];
+  });
+}
+
+/**
  * @param {Context} context
  * @param {Sheet} sheet
  * @param {EditSheet} editSheet
- * @param {(error: unknown) => void} reportError
  * @returns {HTMLElement[]}
  */
-export function renderWaybills(context, sheet, editSheet, reportError) {
-  return sheet.waybills.map((waybill) => {
-    const name = getWaybillName(waybill);
-    const input = createElement("input", { type: "checkbox", defaultChecked: name in sheet.ticks });
+export function renderWaybills(context, sheet, editSheet) {
+  /** @type {(text: string, isTicked: boolean, handleClick: () => void) => HTMLElement} */
+  function renderCheckbox(text, isTicked, handleClick) {
+    const input = createElement("input", { type: "checkbox", defaultChecked: isTicked });
     input.onclick = (event) => {
       event.preventDefault();
-      if (name in sheet.ticks) editSheet((stored) => removeTick(stored, name));
-      else confirmWaybill(context, sheet, waybill, editSheet).catch(reportError);
+      handleClick();
     };
-    return createElement("label", { className: "checkbox" }, input, describeWaybill(context.catalog, waybill));
-  });
+    return createElement("label", { className: "checkbox" }, input, text);
+  }
+
+  return [
+    ...listTickedWaybills(context.catalog, sheet).map(({ name, text }) =>
+      renderCheckbox(text, true, () => editSheet((stored) => removeTick(stored, name))),
+    ),
+    ...sheet.waybills.map((waybill) =>
+      renderCheckbox(describeWaybill(context.catalog, waybill), false, () =>
+        confirmWaybill(context, sheet, waybill, editSheet),
+      ),
+    ),
+  ];
 }

@@ -28,6 +28,8 @@ const MAX_PRESENT_AGE_S: u32 = 20;
 const DAY_S: u32 = 86_400;
 /// After a jump of the date, only this many entries of earlier dates are compared. At its guaranteed rate, a depot makes fewer in [`VISIT_DURATION_MS`].
 const MAX_UNTIMED_COUNT: usize = 1000;
+/// A delivery note is compared with the entries of this many days.
+const DELIVERY_NOTE_DAY_COUNT: u16 = 31;
 /// A question lists this many entries with other quantities, and counts the rest.
 const MAX_LISTED_COUNT: usize = 3;
 /// A question offers at most this many dates: the earliest possible ones, and today.
@@ -221,7 +223,9 @@ impl Comparison<'_> {
             return Ok(candidates);
         }
         // A device's date may be a day ahead of the ledger's.
-        let first_date = event.get_stated_date().unwrap_or_else(|| self.get_first_recent_date(event)).subtract_days(1);
+        let day_count = if event.has_delivery_note() { DELIVERY_NOTE_DAY_COUNT } else { 1 };
+        let first_date =
+            event.get_stated_date().unwrap_or_else(|| self.get_first_recent_date(event)).subtract_days(day_count);
         store.visit_candidates(ledger, card, &mut |candidate| {
             let SubmissionState::Committed(_, outcome) = &candidate.submission.state else {
                 return ControlFlow::Continue(());
@@ -248,6 +252,12 @@ impl Comparison<'_> {
         }
         let (is_household, is_equal) = (event.is_household_issue(), event.has_equal_line(earlier));
         let is_recent = self.is_recent(event, candidate, is_overnight);
+        // Two persons who book one paper may date it differently. One person's papers of several days all have dates.
+        let has_one_date = event.get_stated_date().is_some() != earlier.get_stated_date().is_some();
+        let may_be_one_paper = !is_household && event.compare_references(earlier).unwrap_or(has_one_date);
+        if event.has_same_delivery_note(earlier) || may_be_one_paper && is_equal && is_recent {
+            return true;
+        }
         let is_same_date = match (event.get_stated_date(), earlier.get_stated_date()) {
             // A page displays totals, in which a person cannot recognize a recent entry.
             (None, None) => {

@@ -16,6 +16,12 @@ pub(super) struct Event<'a> {
     catalog: &'a Catalog,
 }
 
+/// Returns the letters and digits of `name` in lower case, if it has any.
+fn normalize_name(name: &Option<String>) -> Option<String> {
+    let characters = name.as_ref()?.chars().filter(|character| character.is_alphanumeric());
+    Some(String::from_iter(characters.flat_map(char::to_lowercase))).filter(|name| !name.is_empty())
+}
+
 impl<'a> Event<'a> {
     /// Omits the lines whose items `catalog` lacks.
     pub fn new(request: &'a EntryRequest, catalog: &'a Catalog) -> Self {
@@ -106,6 +112,24 @@ impl<'a> Event<'a> {
             && left.waybill.zip(right.waybill).is_none_or(|(left, right)| left == right)
     }
 
+    /// Returns whether the request is a receipt that names its delivery note.
+    pub fn has_delivery_note(&self) -> bool {
+        self.request.kind == EntryKind::Receive && normalize_name(&self.request.reference).is_some()
+    }
+
+    /// Returns whether both have the same reference, if both have one.
+    pub fn compare_references(&self, other: &Self) -> Option<bool> {
+        Some(normalize_name(&self.request.reference)? == normalize_name(&other.request.reference)?)
+    }
+
+    /// Returns whether both book one delivery note. An equal quantity stands in for a supplier that is spelled differently.
+    pub fn has_same_delivery_note(&self, other: &Self) -> bool {
+        let is_same_supplier = normalize_name(&self.request.supplier) == normalize_name(&other.request.supplier);
+        self.has_delivery_note()
+            && self.compare_references(other) == Some(true)
+            && (is_same_supplier || self.has_equal_line(other))
+    }
+
     /// Returns the subject and the goods, in a clerk's words.
     pub fn describe_content(&self) -> String {
         let request = self.request;
@@ -120,6 +144,7 @@ impl<'a> Event<'a> {
             let lot = lot.as_ref().map(|lot| format!(" (lot {lot})")).unwrap_or_default();
             Some(format!("{quantity}{}{lot}", item.get_name()))
         });
-        Vec::from_iter([subject].into_iter().chain(goods)).join(", ")
+        let reference = request.reference.as_ref().map(|reference| format!("reference {reference}"));
+        Vec::from_iter([subject].into_iter().chain(goods).chain(reference)).join(", ")
     }
 }
