@@ -614,3 +614,27 @@ fn persons_who_collect_before_and_after_a_move_count_once() {
         assert_eq!((household_count, person_count), expected, "{requests:?}");
     }
 }
+
+#[test]
+fn handover_counts_the_persons_of_its_position_among_the_splits() {
+    let split = json!({"kind": "split_household", "household": 1, "new_card": 2, "size": 4});
+    for (kind, date_field) in [("issue", "occurred_on"), ("late_issue", "issued_on")] {
+        for (date, earlier_move_count, expected_count) in
+            [("2025-01-01", None, 6), ("2025-01-02", Some(0), 6), ("2025-01-02", Some(1), 2), ("2025-01-03", None, 2)]
+        {
+            let registration = Registration { card: Card::Number(1), size: 6, home_depot: None };
+            let mut chain = Chain::new(Vec::new(), &create_genesis(4, vec![registration]));
+            chain.enable_registration();
+            chain.append_date(parse_date("2025-01-02"));
+            chain.apply_request(1, "amina", split.clone());
+            chain.append_date(parse_date("2025-01-03"));
+            let request = json!({
+                "kind": kind, "item": "rice", "quantity": 1, "household": 1, date_field: date,
+                "earlier_move_count": earlier_move_count,
+            });
+            chain.apply_request(0, "amina", request.clone());
+            let (_, person_count, _) = get_distribution(&open_archive(chain), "2025-01").unwrap();
+            assert_eq!(person_count, expected_count, "{request}");
+        }
+    }
+}

@@ -193,6 +193,7 @@ impl Classifier<'_> {
             Entry::Issue(_) if entry.is_offline_issue() && entry.movements.iter().any(|it| it.kind.is_marker()) => {
                 OfflineIssue
             }
+            Entry::Issue(_) if entry.movements.iter().any(|movement| movement.kind.is_marker()) => LateIssue,
             Entry::Issue(Issue { beneficiary, .. }) => {
                 let Some(text) = self.describe_other_home(entry, beneficiary) else { return };
                 detail = Some(text);

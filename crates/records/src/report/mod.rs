@@ -4,6 +4,7 @@ mod distribution;
 mod entries;
 mod exceptions;
 mod fields;
+mod handover_times;
 mod monthly;
 mod movement_dates;
 mod operations;

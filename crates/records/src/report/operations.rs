@@ -11,6 +11,7 @@ use slotledger_ledger::{
 };
 
 use super::{
+    handover_times::HouseholdMoves,
     period::list_corrected_dates,
     scan::{CommittedEntry, Scanner, may_have_event},
 };
@@ -24,6 +25,7 @@ pub(super) struct History {
     undoings: Vec<(EntryTime, Proposal)>,
     /// For each segment, its first height and its corrected date.
     dates: Vec<(u64, Date)>,
+    moves: HouseholdMoves,
 }
 
 /// Returns false if `ledger` still has `proposal` scheduled, or records that it failed.
@@ -71,7 +73,7 @@ impl History {
             proposals.extend(authorization.map(|authorization| (entry.time, authorization.proposals)));
         }
         let first_heights = segments.iter().map(|segment| segment.first_height);
-        let dates = first_heights.zip(list_corrected_dates(scanner.archive)?).collect();
+        let dates = Vec::from_iter(first_heights.zip(list_corrected_dates(scanner.archive)?));
         let register = RegisterHistory::new(scanner.archive.genesis(), &entries, scanner.ledger.height());
         let mut undoings = Vec::new();
         for (&time, proposals) in &proposals {
@@ -82,7 +84,8 @@ impl History {
             undoings.extend(proposals.iter().filter(is_undoing).map(|proposal| (time, proposal.clone())));
         }
         undoings.sort_by_key(|(time, _)| *time);
-        Ok(Self { register, proposals, undoings, dates })
+        let moves = HouseholdMoves::read(scanner, &register.list_moves(), &dates)?;
+        Ok(Self { register, moves, proposals, undoings, dates })
     }
 
     /// Returns the nonce of the officers' operation that undid `entry`, if that changed a household or issued to one.
@@ -108,17 +111,22 @@ impl History {
         let time = (entry.position.height, entry.position.index);
         let Some(issued_on) = entry.get_stated_date() else { return time };
         let next_day = self.dates.get(self.dates.partition_point(|&(_, date)| date <= issued_on));
-        next_day.map_or(time, |&(height, _)| time.min((height.saturating_sub(1), usize::MAX)))
+        let day_end = next_day.map_or(time, |&(height, _)| time.min((height.saturating_sub(1), usize::MAX)));
+        let Some(Beneficiary::Household(number)) = entry.entry.get_beneficiary() else { return day_end };
+        let find_id = |time| self.register.find_household(number, time).map(|household| household.id);
+        let Some(id) = find_id(day_end).or_else(|| find_id(time)) else { return day_end };
+        self.moves.find_handover_time(id, entry, day_end, |time| find_id(time) == Some(id))
     }
 
     /// Returns the household of the card `number` in the issue `entry`, as it was at the handover.
     pub fn get_household(&self, number: CardNumber, entry: &CommittedEntry) -> HouseholdState {
-        let (time, handover_time) = ((entry.position.height, entry.position.index), self.get_handover_time(entry));
-        if !matches!(entry.entry, Entry::LateIssue(_)) && !entry.is_offline_issue() {
+        let time = (entry.position.height, entry.position.index);
+        if entry.get_stated_date().is_none() {
             return self.register.get_holder(number, time);
         }
         // A household that was registered after the handover had that size all along.
-        let household = [handover_time, time].into_iter().find_map(|time| self.register.find_household(number, time));
+        let times = [self.get_handover_time(entry), time];
+        let household = times.into_iter().find_map(|time| self.register.find_household(number, time));
         household.unwrap_or_else(|| self.register.get_holder(number, time))
     }
 }
