@@ -9,7 +9,6 @@ from blake3 import blake3
 from .formats import Json
 
 PUBLICATION, APPROVAL, WITHDRAWAL = 3, 4, 5
-ANNOUNCEMENT_PREFIX = b"rules"
 MAX_PUBLICATIONS_PER_DEPOT = 8
 TAG_BYTES = 8
 # After the nonce, a bundle has its effective height 0, the hash of its labels and its operation count 1.
@@ -34,11 +33,6 @@ class PendingProposals:
 
     def list_body_hashes(self) -> set[tuple[int, str]]:
         return {(depot, blake3(body).hexdigest()) for (depot, _), body in self.bodies.items()}
-
-    def list_announced_versions(self) -> list[int]:
-        """Return the rule version that each depot's last message announces, highest first."""
-        messages = self.incomplete_messages.values()
-        return sorted((data[-1] for data in messages if data[:-1] == ANNOUNCEMENT_PREFIX), reverse=True)
 
     def execute_fragment(self, depot: int, fragment: Json) -> bool:
         """Return whether the fragment applies. Signed files always do."""

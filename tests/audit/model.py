@@ -19,6 +19,8 @@ from .workload import EXPIRED_DATE, LOT_GOODS, REGISTERED_CARDS, is_reversal_cou
 Key = TypeVar("Key")
 
 MAX_CARD_REPLACEMENTS = 5
+# In the encoding of an announcement, the two hexadecimal digits of its rule version follow these.
+ANNOUNCEMENT_PREFIX = "d000086" + b"rules".hex()
 
 
 @dataclass
@@ -72,13 +74,14 @@ class ModelLedger:
         self.proposals = PendingProposals()
         self.register.rule_version = genesis["version"]
         self.quorum = genesis["quorum"]
+        self.announced_versions: dict[int, int] = {}
 
     def get_household(self, card: int) -> int:
         return self.households.get(card, card)
 
     def start_block(self) -> None:
         self.proposals.failed_depots.clear()
-        versions = self.proposals.list_announced_versions()[self.quorum - 1 :]
+        versions = sorted(self.announced_versions.values(), reverse=True)[self.quorum - 1 :]
         self.register.rule_version = max([self.register.rule_version, *versions])
 
     def apply_entry(self, entry: Json) -> str:
@@ -86,6 +89,10 @@ class ModelLedger:
         depot = entry["depot"]
         position = (depot, self.next_sequences[depot])
         self.next_sequences[depot] += 1
+        if entry["encoded"].startswith(ANNOUNCEMENT_PREFIX):
+            self.announced_versions[depot] = int(entry["encoded"].removeprefix(ANNOUNCEMENT_PREFIX)[:2], 16)
+        elif entry["kind"] == "admin" and entry["fragment"]["last_index"] > 0:
+            self.announced_versions.pop(depot, None)
         execute = self.execute_offline_entry if "offline_tag" in entry else self.execute_entry
         if (effect := execute(entry, position)) is None:
             return "rejected"
