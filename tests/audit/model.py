@@ -5,7 +5,7 @@ of its date, each count is of the present stock, a dated document precedes every
 replacements follow the officers' operations.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from dataclasses import dataclass, field
 from typing import TypeVar
 

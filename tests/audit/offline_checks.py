@@ -30,7 +30,7 @@ def check_offline_bookings(history: History) -> Observations:
                 bookings[entry["depot"], get_tag_number(entry)].append(get_content(entry))
     for (depot, entry_id), entry in list_accepted_entries(history).items():
         contents = bookings[depot, get_tag_number(entry)]
-        # A withdrawal is rejected if its scan was, or was lost with a disk. `check_offline_withdrawals` checks its target.
+        # A withdrawal is rejected if its scan was, or was lost with a disk. The next check compares its target.
         is_booked = len(contents) <= 1 if entry["kind"] == "reverse" else contents == [get_content(entry)]
         is_home = "household" not in entry or entry["household"] in list_home_cards(depot, history.node_count)
         yield is_booked and is_home, f"offline entry {entry_id} at depot {depot} is {entry}, and booked as {contents}"

@@ -198,6 +198,7 @@ it("books a scan that is marked as given after midnight under its own date, so i
   await pressCardButton(page, 13, "Given on paper");
   await node.stateDate(addDays(date, 1));
   await advanceDeviceClock(page, DAY_MS);
+  await page.reload();
   await openOfflineCounter(page);
   await pressCardButton(page, 13, "Mark as given");
   await waitForCard(page, 13, /already given/i);

@@ -133,6 +133,9 @@ function getAcceptedVerdict(context, entry) {
     return createVerdict("check", isIssue(request) ? "Ask a supervisor" : "Not checked", detail);
   }
   if (handover.is_allowed) return repeatedVerdict ?? getAllowedVerdict(entry, handover);
+  // The household has presented another card than the one that collected.
+  const isOtherCard = entry.isAdopted && submission?.entry.household !== request.household;
+  if (repeatedVerdict && isOtherCard && handover.code === "card_blocked") return repeatedVerdict;
   switch (handover.code) {
     case "waiting":
     case "reversing":

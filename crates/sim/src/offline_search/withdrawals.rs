@@ -6,6 +6,9 @@ use slotledger_replica::{ClosedReason, Refusal};
 
 use super::{Backup, Depot, HOUSEHOLD_COUNT, OPENING_STOCK, World, create_genesis};
 
+/// More than the ledger's undo log holds for one depot.
+const DISTANT_ENTRY_COUNT: u64 = 3000;
+
 /// The request of a household whose home is not depot 0.
 fn create_issue() -> Value {
     json!({"kind": "issue", "item": "rice", "quantity": 1, "household": HOUSEHOLD_COUNT - 1})
@@ -105,4 +108,31 @@ fn restored_backup_does_not_commit_a_withdrawn_scan() {
     world.depots[0] = Depot::boot(0, backup, None, world.create_id());
     world.drain_queues();
     assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a distant withdrawal leaves its scan booked")]
+fn withdrawal_reverses_its_scan_after_thousands_of_other_entries() {
+    let mut world = World::new(&create_genesis(), 0);
+    world.start_day(0);
+    world.drain_queues();
+    let scan = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 0});
+    let (clock, (scan_id, _)) = (world.get_clock(), world.submit_request(0, scan).unwrap());
+    world.depots[0].review_state(false, clock);
+    let Depot { replica, view, .. } = &mut world.depots[0];
+    replica.open_offline_counter(view, clock).unwrap();
+    for _ in 0..DISTANT_ENTRY_COUNT {
+        let issue = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 3, "is_offline": true});
+        world.submit_request(0, issue).unwrap();
+    }
+    world.submit_request(0, json!({"kind": "reverse", "target_id": scan_id, "is_offline": true})).unwrap();
+    while !world.depots[0].is_idle() {
+        let mut entries = world.depots[0].list_sendable_entries(world.get_ledger());
+        entries.truncate(100);
+        world.commit_block(vec![(0, entries)]);
+        world.depots[0].receive_blocks(&world.chain, world.chain.len() as u64);
+        world.depots[0].review_state(true, clock);
+    }
+    let stock = world.get_ledger().get_stock(0, 0);
+    assert_eq!(stock, OPENING_STOCK - DISTANT_ENTRY_COUNT, "known bug: a distant withdrawal leaves its scan booked");
 }
