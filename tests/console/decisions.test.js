@@ -34,7 +34,9 @@ const { cluster, devices } = await startFixture();
 const [{ node, openAs }] = devices;
 const remoteNodes = [cluster.getNode(2), cluster.getNode(3)];
 const homeCards = Array.from({ length: HOME_CARD_COUNT }, (_, index) => `set-household ${index + 1} 1 --home-depot 0`);
-const operations = ["set-late-issues true", `set-household ${HOME_CARD_COUNT + 1} 1`, ...homeCards].flatMap((operation) => ["--then", operation]);
+const operations = ["set-late-issues true", `set-household ${HOME_CARD_COUNT + 1} 1`, ...homeCards].flatMap(
+  (operation) => ["--then", operation],
+);
 await cluster.commitOperation("set-offline-counter", "true", ...operations);
 
 /**
@@ -177,6 +179,23 @@ it("corrects wrong cards and another device's scan at the offline counter, and k
   await waitForRations([7, 8, 9, homelessCard], [0, 1, 1, 1]);
   await waitForCard(page, homelessCard, /already given/i);
   await waitForCard(page, 11, /do not hand over.*Flagged as a wrong card/i);
+});
+
+it("offers no Reverse beside a flag, which would only dismiss it", async (test) => {
+  const page = await openAs(test, "supervisor", "Entries");
+  await node.commitEntry({ kind: "flag", household: 3 });
+  await waitForText(locateRow(page, "Entries", "Flag on card 3"), /Recorded$/);
+});
+
+it("multiplies a basket per person by the size that a pending split leaves", async (test) => {
+  const [page, card] = [await openAs(test, "clerk", "Counter"), 100];
+  await cluster.commitOperation("set-household", card, "6", "--home-depot", "0", "--then", "set-registration true");
+  await setBasket(page, { rice: "10", "Multiply by the household's size": true });
+  await startOutage(page, []);
+  await node.sendRequest("entries", { id: "split", kind: "split_household", household: card, new_card: 101, size: 4 });
+  await Promise.all([page.waitForResponse(/status=pending/), scanCard(page, card)]);
+  await endOutage();
+  await waitForCard(page, card, /^✓ hand over Card 100 20 kg/i);
 });
 
 it("says Issued earlier at a node that has restarted in the outage", async (test) => {

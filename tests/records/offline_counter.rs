@@ -174,3 +174,31 @@ fn a_resend_takes_the_answer_to_its_question() {
     expect_failure(issue_whole_ration(&deployment, 1), "on 26 March");
     assert_eq!(get_stock(&deployment.connect(0, CLERK), 0, ITEM), 99_995);
 }
+
+#[test]
+fn a_waiting_or_withdrawn_scan_is_never_confirmed_and_the_feed_names_it_after_a_restart() {
+    let mut deployment = start_deployment();
+    let scan = format!("submit issue {ITEM} 5 --household 1 --id @0-scan");
+    (1..DEPOT_COUNT).for_each(|depot| deployment.stop_node(depot));
+    expect_success(deployment.run_command(0, CLERK, &format!("{scan} --no-wait")));
+    wait_until("the counter is open", || {
+        deployment.run_command(0, SUPERVISOR, "offline-counter open").status.success().then_some(())
+    });
+    expect_failure(deployment.run_command(0, CLERK, &format!("{scan} --offline")), "waits for the ledger");
+    let withdrawal = deployment.run_command(0, CLERK, "submit reverse --target-id @0-scan --offline");
+    assert!(String::from_utf8_lossy(&withdrawal.stderr).contains("submitting with --id @0-"));
+    expect_success(withdrawal);
+    // The boot entry overtakes the scan.
+    deployment.stop_node(0);
+    deployment.start_nodes();
+    deployment.set_today("2027-03-25");
+    let client = deployment.connect(0, CLERK);
+    let reply = wait_until("the scan is reversed", || {
+        let reply = client.get_entry("@0-scan", 5).ok()??;
+        assert!(!reply.handover.is_allowed && (!reply.is_applied() || reply.stale || reply.reversed_by.is_some()));
+        reply.reversed_by.is_some().then_some(reply)
+    });
+    expect_failure(deployment.run_command(0, CLERK, &scan), "the scan was withdrawn");
+    let feed = expect_success(deployment.run_command(0, CLERK, "export movements"));
+    assert!(feed.contains(&format!("\"target_sequence\":{}", reply.sequence.unwrap())), "{feed}");
+}

@@ -139,8 +139,8 @@ pub struct EntryReply {
     /// set, or if the node has restarted since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_step_s: Option<i64>,
-    /// Whether the node has a `stale_reason`, or has skipped blocks that may have reversed the entry. It is also set for a
-    /// withdrawn scan whose reversal has not committed.
+    /// Whether the node has a `stale_reason`, or has skipped blocks that may have reversed the entry. It is also set for an
+    /// applied issue with a `decision`, until that is reversed.
     pub stale: bool,
     /// The entry's fields, with quantities in base units.
     pub entry: EntryRequest,

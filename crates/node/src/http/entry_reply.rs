@@ -1,9 +1,7 @@
 //! Describes a submission, with what it did and what reversed it.
 
 use slotledger_crypto::NodeIndex;
-use slotledger_http_api::{
-    EntryMovement, EntryReply, EntryStatus, Handover, HandoverCode, OfflineOutcome, ReversedBy, Verdict,
-};
+use slotledger_http_api::{EntryMovement, EntryReply, EntryStatus, Handover, OfflineOutcome, ReversedBy, Verdict};
 use slotledger_ledger::{
     DepotStatus, EncodedEntry, EntryKind, EntryRequest, Ledger, Movement, MovementKind, Rejection,
 };
@@ -134,10 +132,8 @@ pub(super) fn describe_submission(
         eviction_reason: find_eviction_reason(reading, depot),
     };
     (reply.handover, reply.decision) = decide_handover(&judged_entry, reader)?;
-    // A program that does not read `handover` must not hand over a withdrawn scan either.
-    let is_withdrawn = reply.handover.code == HandoverCode::Withdrawn
-        || reply.decision.as_ref().is_some_and(|decision| decision.withdrawal_id.is_some());
-    reply.stale |= is_withdrawn && reply.is_applied() && reply.reversed_by.is_none();
+    // A program that does not read `handover` must not hand over these goods either.
+    reply.stale |= reply.decision.is_some() && reply.is_applied() && reply.reversed_by.is_none();
     if reply.entry.is_offline {
         reply.offline_outcome = match reply.status {
             EntryStatus::Pending => {

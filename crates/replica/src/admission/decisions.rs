@@ -182,7 +182,14 @@ impl Replica {
     ) -> AdmissionResult<Admitted, S> {
         let scan = self.withdraw_replaced_scan(context, (id, draft), scan_id, submissions)?;
         let Some(date) = get_given_date(&draft.request) else {
-            return self.collect_request(context, attempt, Draft { replaces_id: None, ..draft.clone() }, submissions);
+            let draft = Draft { replaces_id: None, ..draft.clone() };
+            // The scan would be reversed, and nothing would book its goods.
+            if let (Outcome::Rejected(rejection), _) =
+                self.predict_outcome(context.view, context.store, &draft, context.clock)?
+            {
+                return Err(Refusal::Contradiction(rejection.describe(context.ledger.catalog())).into());
+            }
+            return self.collect_request(context, attempt, draft, submissions);
         };
         self.admit_paper_handover(context, attempt, date, scan.ticket, submissions)
     }

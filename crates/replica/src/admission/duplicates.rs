@@ -451,7 +451,7 @@ fn is_withdrawn(submission: &Submission, withdrawn_ids: &BTreeSet<String>) -> bo
 
 /// Returns the id of `scan` if `row` is the row of a tally sheet, unless that scan has booked its goods under its date.
 fn find_replaced_id<'a>(row: &Event, scan: &'a Candidate, scan_event: &Event) -> Option<&'a String> {
-    let is_booked = scan.date.is_some()
+    let is_booked = (scan.date.is_some() || scan_event.request.is_offline)
         && scan_event.get_stated_date().or(scan.date) == row.get_stated_date()
         && row.has_equal_quantities(scan_event);
     let is_replaceable = row.request.kind == EntryKind::LateIssue && scan.submission.is_household_issue();

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use rand::{Rng, seq::IndexedRandom};
 use serde_json::{Value, json};
 use slotledger_http_api::{Handover, Role};
-use slotledger_replica::{JudgedEntry, Store, decide_handover};
+use slotledger_replica::{JudgedEntry, Refusal, Store, decide_handover};
 
-use super::{Depot, World, create_genesis};
+use super::{Depot, OPENING_STOCK, World, create_genesis};
 
 const STEP_COUNT: u64 = 150;
 /// The households whose home is depot 0.
@@ -212,6 +212,21 @@ fn goods_that_clients_were_told_to_hand_over_or_gave_on_paper_are_booked_exactly
 fn withdrawal_reverses_only_its_scan_after_lost_disks_backups_and_checkpoints() {
     let event_counts = search_histories(true);
     assert!(event_counts.len() == 4 && event_counts.values().all(|&count| count > 20), "{event_counts:?}");
+}
+
+#[test]
+fn row_that_the_ledger_would_reject_does_not_withdraw_its_scan() {
+    let mut world = World::new(&create_genesis(), 0);
+    world.start_day(0);
+    world.drain_queues();
+    let (scan_id, _) = world.submit_request(0, create_issue(0, 1)).unwrap();
+    // Officers have not allowed late issues.
+    let mut row = create_issue(0, 1);
+    (row["kind"], row["issued_on"]) = (json!("late_issue"), json!(world.get_ledger().date()));
+    row["replaces_id"] = json!(scan_id);
+    assert!(matches!(world.submit_request(0, row), Err(Refusal::Contradiction(_))));
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK - 1);
 }
 
 #[test]
