@@ -189,7 +189,7 @@ it("offers no Reverse beside a flag, which would only dismiss it", async (test) 
 
 it("multiplies a basket per person by the size that a pending split leaves", async (test) => {
   const [page, card] = [await openAs(test, "clerk", "Counter"), 100];
-  await cluster.commitOperation("set-household", card, "6", "--home-depot", "0", "--then", "set-registration true");
+  await cluster.commitOperation("set-registration", "true", "--then", `set-household ${card} 6 --home-depot 0`);
   await setBasket(page, { rice: "10", "Multiply by the household's size": true });
   await startOutage(page, []);
   await node.sendRequest("entries", { id: "split", kind: "split_household", household: card, new_card: 101, size: 4 });
