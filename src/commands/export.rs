@@ -101,7 +101,8 @@ fn fetch_receipt_source(client: &Client, height: u64) -> anyhow::Result<ReceiptS
     let block = Block { height, batches: batches.collect() };
     let applied_flags = entries.iter().map(|entry| entry.verdict.is_applied()).collect();
     let cards = entries.iter().map(|entry| entry.entry.household).collect();
-    let CommitteeChanges { changes, .. } = client.get_committee_changes()?;
+    // A node that has the block has every earlier change.
+    let CommitteeChanges { changes, .. } = client.with_stale_reads(true).get_committee_changes()?;
     let committee_changes = (changes.into_iter())
         .filter(|change| change.height < height)
         .map(|CommitteeChangeReply { header, certificate, committee, .. }| {

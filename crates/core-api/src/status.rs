@@ -68,7 +68,7 @@ pub struct Status {
     pub is_recovered: bool,
     /// Whether the process has just resumed from a long pause. It may still be working through old frames.
     pub is_resuming: bool,
-    /// A height that a certificate or more than f members show the ledger to have reached. It may be below this node's.
+    /// The greatest height that a certificate or more than f members show the ledger to have reached.
     pub verified_height: u64,
     /// Whether the node's clock follows the slot grid.
     pub is_clock_synchronized: bool,

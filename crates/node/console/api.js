@@ -134,6 +134,8 @@ export class Api {
   #heightKey;
   /** Whether the node has caught up and then lost contact. It still queues entries, whose checks need its stored data. */
   #allowsStale = false;
+  /** Whether the last status was current and yet below the known height, as after the operators have given up blocks. */
+  hasLostBlocks = false;
 
   /**
    * @param {string} token
@@ -161,9 +163,16 @@ export class Api {
     return Number(localStorage.getItem(this.#heightKey));
   }
 
+  /** @param {number} height The ledger's height after it has given up later blocks. */
+  resetKnownHeight(height) {
+    localStorage.setItem(this.#heightKey, String(height));
+  }
+
   /** @returns {Promise<Status>} */
   async getStatus() {
+    const knownHeight = this.getKnownHeight();
     const status = await this.#send("status");
+    this.hasLostBlocks = !status.stale && status.height < knownHeight;
     this.#allowsStale = status.offline_counter.is_open || (status.is_recovered && status.stale);
     return status;
   }

@@ -28,6 +28,9 @@ import { describeDateConflict, describeState, isOutage } from "./status-text.js"
 
 /** @typedef {{title: string, role: Role, create: (context: Context) => HTMLElement}} Page */
 
+const LOST_BLOCKS_ADVICE =
+  "This device has seen blocks that the ledger no longer has. Continue only if the operator confirms that they were " +
+  "given up. Their entries must be entered again.";
 const CATALOG_INTERVAL_MS = 10_000;
 const PAPER_ADVICE = "If households cannot wait, serve them on a tally sheet.";
 /** @type {Role[]} Each role includes those before it. */
@@ -98,6 +101,11 @@ export async function startShell(api, signOut, scanAlert) {
   const dateText = createElement("span");
   const dateButton = hasRole("supervisor") && createButton("Set the date", () => openDateDialog(services));
   const dateBar = createElement("p", { className: "hint date-bar" }, dateText, dateButton);
+  const resetButton = createButton("Continue without those blocks", () => {
+    api.resetKnownHeight(statusFeed.lastStatus.height);
+    location.reload();
+  });
+  const heightAlert = createElement("p", { className: "alert", role: "alert" }, LOST_BLOCKS_ADVICE, " ", resetButton);
   let pageLifetime = new AbortController();
 
   function updateAlerts() {
@@ -107,6 +115,8 @@ export async function startShell(api, signOut, scanAlert) {
     const hasPaperFallback =
       isOutage(status) && !status?.offline_counter.is_open && hasRole("clerk") && catalog.late_issues;
     updateText(stateAlert, isExplained ? "" : hasPaperFallback ? `${advice} ${PAPER_ADVICE}` : advice);
+    if (!api.hasLostBlocks) heightAlert.remove();
+    else if (!heightAlert.isConnected) stateAlert.before(heightAlert);
     updateText(dateAlert, status ? describeDateConflict(catalog, status, Date.now()) : "");
     updateText(dateText, `The ledger's date is ${formatDate(statusFeed.lastStatus.date)}.`);
     // The button follows the alarm, and is otherwise at the foot of the page.

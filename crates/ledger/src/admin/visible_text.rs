@@ -45,8 +45,8 @@ fn is_invisible(character: char) -> bool {
 mod tests {
     use crate::{Catalog, Item, Labels, Operation, Proposal};
 
-    fn describe_item(name: &str) -> String {
-        let item = Item { name: Some(name.into()), ..Catalog::create_sample().items.remove(0) };
+    fn describe_item(unit: &str) -> String {
+        let item = Item { unit: unit.into(), ..Catalog::create_sample().items.remove(0) };
         Proposal { nonce: 0, effective_height: 0, operation: Operation::SetItem(item) }.describe(&Labels::default())
     }
 
@@ -56,8 +56,8 @@ mod tests {
             let description = describe_item(&format!("a{hidden_text}b"));
             assert!(description.contains("\u{fffd}b") && !description.contains(hidden_text), "{description:?}");
         }
-        for name in ["Reis für Kinder", "أرز أبيض", "कर्\u{200d}य"] {
-            assert!(!describe_item(name).contains('\u{fffd}'), "{name}");
+        for unit in ["Säcke", "كيس كبير", "कर्\u{200d}य"] {
+            assert!(!describe_item(unit).contains('\u{fffd}'), "{unit}");
         }
     }
 }

@@ -112,8 +112,10 @@ pub(super) async fn get_history(
 #[utoipa::path(get, path = "/v1/committee/changes", params(ReadParameters), responses(
     (status = 200, description = "The changes by ascending height", body = AtHeight<CommitteeChanges>),
 ))]
-pub(super) async fn get_committee_changes(State(shared): SharedState, _: Readable) -> Result<Response, Problem> {
-    let reading = ReadSnapshot::from(&*shared.view.borrow());
+pub(super) async fn get_committee_changes(
+    State(shared): SharedState,
+    reading: ReadSnapshot,
+) -> Result<Response, Problem> {
     let unproven_gaps = reading.gaps.iter().filter(|gap| !gap.has_all_changes).map(to_history_gap).collect();
     let head = reading.create_reply(CommitteeChanges { changes: Vec::new(), unproven_gaps });
     let last_height = reading.ledger.height();

@@ -25,8 +25,9 @@ use crate::storage::StoredBlock;
 
 /// A page ends with the block that reaches this many movements.
 const PAGE_MOVEMENT_COUNT: usize = 1000;
-/// Other requests run between two chunks of this many blocks.
-const CHUNK_BLOCK_COUNT: u64 = 256;
+/// Other requests run between two chunks of this many blocks. A page ends with the first chunk that has a movement, so that
+/// no waiting request holds decoded blocks.
+const CHUNK_BLOCK_COUNT: u64 = 1024;
 /// The longest search through blocks without movements, unless `wait_s` is longer.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -107,8 +108,7 @@ pub(super) async fn get_movements(
                 blocks.push(block);
             }
         }
-        let is_complete = movement_count >= PAGE_MOVEMENT_COUNT || movement_count > 0 && height == last_height;
-        if is_complete || Instant::now() >= search_deadline {
+        if movement_count > 0 || Instant::now() >= search_deadline {
             break;
         }
         let mut views = shared.view.subscribe();

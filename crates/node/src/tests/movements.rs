@@ -121,3 +121,15 @@ fn wait_ends_with_the_next_movement_of_another_depot() {
     let fields = ["depot", "item", "quantity", "height"].map(|name| &page["movements"][0][name]);
     assert_eq!(json!(fields), json!([0, "rice", -5, entry["height"]]));
 }
+
+#[test]
+fn page_holds_no_block_while_it_searches_a_further_chunk() {
+    let mut depot = Depot::new();
+    depot.append_requests(0, &[create_receipt(1)]);
+    (0..1024).for_each(|_| depot.append_block(Vec::new()));
+    depot.append_requests(0, &[create_receipt(2)]);
+    depot.store_blocks();
+    let page = read_page(&depot, "").json;
+    assert_eq!((page["movements"].as_array().unwrap().len(), &page["has_more"]), (1, &json!(true)));
+    assert_eq!(read_next_page(&depot, &page).json["movements"][0]["quantity"], 2);
+}

@@ -13,7 +13,7 @@ use super::storage::{create_depot_with_history, open_storage};
 use crate::storage::Reader;
 
 /// No block of another depot changes their content, so only the header marks a lag.
-const OWN_RECORD_PATHS: [&str; 4] = ["/v1/entries", "/v1/entries/{id}", "/v1/blocks/{height}", "/v1/committee/changes"];
+const OWN_RECORD_PATHS: [&str; 3] = ["/v1/entries", "/v1/entries/{id}", "/v1/blocks/{height}"];
 
 /// Sends each operation that takes a token with `query`. Returns its path, whether it is a read, and the reply.
 fn request_each_route(node: &RunningNode, query: &str) -> Vec<(String, bool, Reply)> {

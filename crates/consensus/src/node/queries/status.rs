@@ -171,7 +171,8 @@ impl Node {
             verified_height: self
                 .network_height
                 .get_verified_height(now)
-                .max(self.proof_receiver.get_committed_height()),
+                .max(self.proof_receiver.get_committed_height())
+                .max(self.chain.height()),
             is_clock_synchronized: self.link.is_synchronized(),
             slot: time.map(|time| (time.slot(), self.link.get_owner(time.slot()))),
             leader: time
