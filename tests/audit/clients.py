@@ -97,6 +97,9 @@ def find_negative_answer(exchange: Exchange, request: Json) -> Json | None:
     if question.get("code") == "household_change":
         # Any order can be true, and the id selects one.
         return answers[sum(request["id"].encode()) % len(answers)]
+    if question.get("code") in ("counted_entries", "newer_count"):
+        # The client takes its count anew at each try, after everything that it has submitted.
+        return answers[0] if request | answers[0] != request else None
     return next((fields for fields in answers if not any(fields.values()) and request | fields != request), None)
 
 
@@ -113,7 +116,7 @@ class DepotClient(Client):
     async def submit_entry(self, request: Json) -> Exchange:
         """Repeat the POST until it is answered. Each try after the first has `first_tried_height`.
 
-        Every question is answered with no: the client holds no unbooked document, and no count has seen its goods.
+        The client holds no unbooked document, no count has seen its goods, and its own count is the latest event.
         """
         async with self.submit_lock:
             while True:

@@ -1,10 +1,11 @@
 """Checks of what nodes told the submitting clients against the final ledger."""
 
+import json
 from collections import Counter, defaultdict
 from math import inf
 
 from .formats import ENTRIES_PATH, MOVEMENTS_PATH, Content, Exchange, get_content
-from .history import History, Observations, is_valid_post
+from .history import History, Observations, Submission, is_valid_post
 
 FINAL_STATUSES = ("committed", "unknown")
 BLOCKED_DISK_TIMEOUT_S = 10
@@ -125,6 +126,29 @@ def is_late_issue_after_move(history: History, post: Exchange) -> bool:
     return post.body["kind"] == "late_issue" and post.body["household"] in cards
 
 
+def is_count_beside_movement(history: History, post: Exchange) -> bool:
+    """Return whether `post` is a count, and an entry that may move its item was open at or after its first try."""
+    assert post.body is not None
+    body, first_tried_height = post.body, post.body.get("first_tried_height")
+
+    def is_earlier_commit(reply: Exchange) -> bool:
+        if first_tried_height is None or "after_sequence" in body:
+            return reply.received_s < history.submissions[post.node, body["id"]].exchanges[0].sent_s
+        return bool(reply.reply["height"] <= first_tried_height)
+
+    def is_in_doubt(other: Submission) -> bool:
+        fields = json.loads(other.content)
+        items = {line.get("item") for line in (fields, *fields.get("lines", []))}
+        return (
+            (other.depot, other.id != body["id"]) == (post.node, True)
+            and (body["item"] in items or fields["kind"] == "reverse")
+            and other.exchanges[0].sent_s < post.received_s
+            and not any(map(is_earlier_commit, other.get_replies("committed")))
+        )
+
+    return body["kind"] == "count" and any(map(is_in_doubt, history.submissions.values()))
+
+
 def check_questions(history: History) -> Observations:
     """Under rule version 4 a count without its statement is asked for it, and no other request meets a question."""
     for submission in history.submissions.values():
@@ -139,6 +163,9 @@ def check_questions(history: History) -> Observations:
                 # Rule versions 1 and 2 logged no count that matched, so a receiver may have counted an older load.
                 is_due |= question["code"] == "counted_by_receiver" and is_from_rule_version_2(history, post)
                 is_due |= question["code"] == "household_change" and is_late_issue_after_move(history, post)
+                is_due |= question["code"] in ("counted_entries", "newer_count") and is_count_beside_movement(
+                    history, post
+                )
                 yield is_due, f"{post.describe_request()}: asked {question}"
             elif post is posts[0] and lacks_statement and post.is_success():
                 statuses = (each for each in history.statuses[post.node] if each.received_s < post.sent_s)

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { readFile, rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
@@ -211,6 +212,7 @@ it("resends a device's handovers after a lost disk; each lost with its device co
   await lostPage.close();
   await node.kill();
   await rm(node.dataDirectory, { recursive: true });
+  await rm(join(node.dataDirectory, "../node.unbooked"));
   node.start();
   radio.isConnected = true;
   await stateDay(dayIndex);

@@ -168,9 +168,10 @@ fn a_resend_takes_the_answer_to_its_question() {
     deployment.start_nodes();
     deployment.set_today("2027-03-26");
     deployment.submit_entry(0, SUPERVISOR, &format!("count {ITEM} 99995 --has-unbooked-documents true"));
+    // The entry's proof lets a clerk resend it after the statement too.
+    expect_success(deployment.run_command(0, SUPERVISOR, "offline-counter confirm-resent"));
     expect_failure(deployment.run_command(0, CLERK, "offline-counter resend"), "--is-counted true");
     expect_success(deployment.run_command(0, CLERK, "offline-counter resend --is-counted true"));
-    expect_success(deployment.run_command(0, SUPERVISOR, "offline-counter confirm-resent"));
     expect_failure(issue_whole_ration(&deployment, 1), "on 26 March");
     assert_eq!(get_stock(&deployment.connect(0, CLERK), 0, ITEM), 99_995);
 }

@@ -30,7 +30,7 @@ function describeCounter(counter, hasOutage) {
     return `The offline counter is open, until ${lastDate} at the latest. It serves only this depot's own households.`;
   }
   if (counter.awaits_resend)
-    return "The depot's computer is new or restored. It serves no household until every device has resent.";
+    return "The depot's computer is new or restored. Its own households wait until every device has resent.";
   if (counter.can_open && hasOutage)
     return "A supervisor can open the offline counter for this depot's own households.";
   return counter.is_enabled && hasOutage ? `No offline counter: ${formatSentence(counter.closed_reason ?? "")}` : "";

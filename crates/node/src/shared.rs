@@ -44,6 +44,7 @@ pub(crate) struct Shared {
     pub offline_record: Arc<Mutex<OfflineRecord>>,
     /// The state in `offline_record`. It is locked while that is written, so that writes keep their order.
     pub stored_offline_state: tokio::sync::Mutex<OfflineState>,
+    pub offline_proof_key: crate::http::OfflineProofKey,
     pub wall_clock: WallClock,
     pub running_clock: RunningClock,
     pub clock_steps: Mutex<ClockSteps>,

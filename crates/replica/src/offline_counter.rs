@@ -1,7 +1,7 @@
 //! Whether this depot's offline counter is open, and when it may be. `docs/offline-counter.md` has the rules.
 
 use slotledger_core_api::{State, Status};
-use slotledger_ledger::{Date, EncodedEntry};
+use slotledger_ledger::{Date, EncodedEntry, OfflineTag};
 
 use crate::calendar::{HostClock, PendingEntry};
 use crate::offline_state::{ClosedReason, OfflineReview};
@@ -25,11 +25,22 @@ impl Replica {
     /// the node has caught up.
     pub fn confirm_resend(&mut self, view: &View) -> Result<(), StaleReason> {
         view.get_stale_reason().filter(|_| self.offline.awaits_resend).map_or(Ok(()), Err)?;
-        self.offline.awaits_resend = false;
+        (self.offline.awaits_resend, self.offline_review.trusted_height) = (false, None);
         Ok(())
     }
 
-    /// Returns whether the depot serves no household until [`Self::confirm_resend`].
+    /// Records that a device has a proven entry with `tag` whose id this disk lacks. If the counter accepted it at or after the
+    /// state of this boot, the node was started from an image, and other devices may hold entries too.
+    pub(crate) fn record_missing_entry(&mut self, view: &View, tag: OfflineTag) {
+        let trusted_height = self.offline_review.trusted_height;
+        if trusted_height.is_some_and(|height| height <= tag.base_height.into())
+            && view.ledger.may_serve_offline(view.depot)
+        {
+            self.offline.awaits_resend = true;
+        }
+    }
+
+    /// Returns whether the depot serves none of its own households until [`Self::confirm_resend`].
     pub fn is_resend_awaited(&self, view: &View) -> bool {
         self.offline.awaits_resend && view.ledger.may_serve_offline(view.depot)
     }
@@ -77,7 +88,11 @@ impl Replica {
         if !view.is_superseded && store.search_unmatched_entries(checked_height, |_| true)?.is_some() {
             self.offline.awaits_resend = true;
         }
+        let is_first_review = self.offline_review.checked_height.is_none();
+        let trusted_height =
+            if is_first_review { Some(view.ledger.height()) } else { self.offline_review.trusted_height };
         self.offline_review = OfflineReview {
+            trusted_height: trusted_height.filter(|_| !self.offline.awaits_resend),
             is_committing,
             is_disk_lost: status.is_disk_lost && !view.is_recovered,
             checked_height: Some(view.ledger.height()),

@@ -98,4 +98,6 @@ pub(crate) struct OfflineReview {
     pub is_disk_lost: bool,
     /// The height up to which the blocks were searched for entries of another disk.
     pub checked_height: Option<u64>,
+    /// The height at the boot, unless the node has awaited a resend since.
+    pub trusted_height: Option<u64>,
 }

@@ -87,9 +87,11 @@ pub enum Refusal {
     /// The offline counter's queue is at its limit.
     #[error("the offline counter holds its limit of {} entries", crate::MAX_OFFLINE_QUEUE_COUNT)]
     OfflineQueueFull,
-    /// It has an `offline_tag`, and the node awaits no such entry.
-    #[error("this node awaits no resent offline entry; a supervisor must send it")]
-    LateResend,
+    /// It has an `offline_tag`, and nothing shows that this depot has accepted it.
+    #[error(
+        "this offline entry has no valid offline_proof from this node's key; a supervisor must sign in and resend it"
+    )]
+    UnprovenResend,
 }
 
 impl Refusal {

@@ -19,14 +19,8 @@ pub(crate) fn resolve_withdrawals<S: Store>(
 ) -> Result<Vec<(SubmissionNumber, EncodedEntry)>, S::Error> {
     let mut entries = Vec::new();
     for withdrawal in pending_submissions.iter().filter(|it| view.is_recovered && it.entry.is_withdrawal()) {
-        entries.extend(
-            match withdrawal.decision {
-                Some(_) => find_target(view, store, withdrawal)?.map(|sequence| withdrawal.entry.with_target(sequence)),
-                // A device of release 0.4.0 has resent it, and only its position names the scan.
-                None => Some(withdrawal.entry.clone()),
-            }
-            .map(|entry| (withdrawal.ticket, entry)),
-        );
+        let target = find_target(view, store, withdrawal)?;
+        entries.extend(target.map(|sequence| (withdrawal.ticket, withdrawal.entry.with_target(sequence))));
     }
     Ok(entries)
 }
@@ -57,7 +51,8 @@ fn find_target<S: Store>(view: &View, store: &S, withdrawal: &Submission) -> Res
         Some(SubmissionState::Committed(position, _)) => return Ok(Some(position.sequence)),
         Some(SubmissionState::Unknown) | None => {}
     }
-    // The scan may have committed from a lost disk or in a skipped block. It is then no other submission of this disk.
+    // A device of release 0.4.0 resends no id, and the scan may have committed from a lost disk or in a skipped block.
+    // It is then no other submission of this disk.
     let next_sequence = view.ledger.get_next_sequence(view.depot);
     Ok(Some(match view.ledger.predict_withdrawn_sequence(view.depot, &withdrawal.entry) {
         Some(sequence) if sequence < next_sequence && !store.has_submission(sequence)? => sequence,

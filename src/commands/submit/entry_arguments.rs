@@ -132,6 +132,7 @@ impl EntryArguments {
             is_offline: self.is_offline,
             target_id: self.target_id,
             offline_tag: None,
+            offline_proof: None,
             after_sequence: self.after_sequence,
             occurred_on: self.occurred_on,
             supplier: self.supplier,

@@ -39,6 +39,18 @@ impl Ledger {
         self.create_executor().may_serve_offline(depot)
     }
 
+    /// Returns whether `depot`'s offline counter may have served persons of `card`. A card that is not registered may be the
+    /// new one of a queued replacement or split.
+    pub fn may_have_served_offline(&self, depot: NodeIndex, card: crate::Card) -> bool {
+        let executor = self.create_executor();
+        let holder = executor.find_card_id(card).and_then(|card| executor.find_former_holder(card));
+        holder.is_none_or(|(card, household)| {
+            !household.is_registered()
+                || household.get_size() == 0
+                || executor.is_served_offline_by(card, Some(&household), depot)
+        })
+    }
+
     /// Returns whether `entry` is an offline entry of which `depot` has committed a copy that was applied.
     pub fn is_offline_entry_booked(&self, depot: NodeIndex, entry: &EncodedEntry) -> bool {
         entry.get_offline_tag().is_some_and(|tag| self.is_offline_tag_booked(depot, tag))

@@ -245,6 +245,9 @@ pub struct EntryRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub offline_tag: Option<OfflineTag>,
+    /// Shows that the node has accepted this offline entry, so that a clerk may repeat it. It is not part of the entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offline_proof: Option<String>,
 }
 
 impl EntryRequest {
@@ -288,6 +291,7 @@ impl EntryRequest {
             target_id: None,
             predicted_sequence: None,
             offline_tag: None,
+            offline_proof: None,
         }
     }
 

@@ -54,7 +54,8 @@ impl EntryRequest {
 
     fn resolve_with(&self, catalog: &Catalog, find_card: FindCard) -> Result<EncodedEntry, RequestError> {
         // Each field that the kind uses is taken out of the copy, so that any field left in it is unexpected.
-        let mut remainder = Self { expected_lots: None, is_offline: false, offline_tag: None, ..self.clone() };
+        let mut remainder =
+            Self { expected_lots: None, is_offline: false, offline_tag: None, offline_proof: None, ..self.clone() };
         let entry = Entry::take_fields(&mut remainder, catalog, find_card)?;
         remainder.remove_facts();
         if remainder != Self::new(self.kind) {

@@ -50,12 +50,14 @@ pub(super) fn parse_draft(shared: &Shared, mut body: JsonObject, principal: &Pri
         let detail = format!("counted_ids has {} ids, and the limit is {MAX_COUNTED_IDS}", counted_ids.len());
         return Err(Problem::unprocessable(detail));
     }
+    let mut request = body.parse_fields()?;
     Ok(Draft {
+        has_offline_proof: shared.offline_proof_key.take_proof(&mut request),
         current_date,
         counted_ids,
         repetition,
         replaces_id,
-        ..Draft::new(body.parse_fields()?, principal.name.clone(), principal.role)
+        ..Draft::new(request, principal.name.clone(), principal.role)
     })
 }
 
@@ -90,7 +92,7 @@ fn describe_refusal(shared: &Shared, view: &View, refusal: Refusal) -> Problem {
             Problem::unprocessable(refusal)
         }
         Refusal::Closed(_) => Problem::new(StatusCode::CONFLICT, refusal),
-        Refusal::Forbidden(..) | Refusal::LateResend => Problem::new(StatusCode::FORBIDDEN, refusal),
+        Refusal::Forbidden(..) | Refusal::UnprovenResend => Problem::new(StatusCode::FORBIDDEN, refusal),
         Refusal::OtherDepot { .. } | Refusal::OtherContent(_) => Problem::new(StatusCode::CONFLICT, refusal),
         Refusal::PreconditionFailed(_) => Problem::new(StatusCode::PRECONDITION_FAILED, refusal),
         Refusal::MayBeRetry(_) => {

@@ -225,7 +225,8 @@ async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result
             let submission = reader.find_submission(id)?;
             let submission =
                 submission.ok_or_else(|| Problem::not_found(format!("this node has no entry with id {id:?}")))?;
-            let reply = describe_submission(reader, shared.config.index, submission, &reading)?;
+            let mut reply = describe_submission(reader, shared.config.index, submission, &reading)?;
+            shared.offline_proof_key.add_proof(&mut reply);
             Ok((reading, reply))
         })
         .await?;

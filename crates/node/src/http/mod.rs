@@ -15,6 +15,7 @@ mod movements;
 mod node;
 mod notes;
 mod offline_counter;
+mod offline_proof;
 mod openapi;
 mod overview;
 mod predictions;
@@ -48,6 +49,7 @@ use utoipa_axum::routes;
 
 use self::auth::Authenticator;
 use self::extract::SharedState;
+pub(crate) use self::offline_proof::OfflineProofKey;
 use self::problem::Problem;
 #[cfg(test)]
 pub(crate) use self::search::search_entries;

@@ -30,6 +30,8 @@ pub struct Draft {
     pub replaces_id: Option<String>,
     /// What a resent withdrawal decides. The replica derives it from the request.
     pub decision: Option<ScanDecision>,
+    /// Whether the driver has verified that a node with this key accepted the request under its `offline_tag`.
+    pub has_offline_proof: bool,
 }
 
 impl Draft {
@@ -45,6 +47,7 @@ impl Draft {
             repetition: None,
             replaces_id: None,
             decision: None,
+            has_offline_proof: false,
         }
     }
 

@@ -119,7 +119,7 @@ impl Replica {
             entry,
             submitted_by: draft.submitted_by.clone(),
             submitted_unix_ms: clock.unix_ms,
-            is_unknown: is_unknown || draft.decision.is_none() && self.is_late_withdrawal(view, request),
+            is_unknown,
         };
 
         Ok(Admitted::Submission(self.queue.create_submission(view, new_submission, submit)?))

@@ -50,12 +50,10 @@ impl Replica {
         draft: &Draft,
         tag: OfflineTag,
     ) -> Result<EncodedEntry, AdmissionError<S::Error>> {
-        check_view(context.view)?;
-        // No allowance limits the entry, unless it is a copy, which the ledger rejects.
-        let is_copy = context.ledger.is_offline_tag_booked(context.depot, tag);
-        if !self.offline.awaits_resend && !is_copy && draft.role < Role::Supervisor {
-            return Err(Refusal::LateResend.into());
+        if draft.has_offline_proof {
+            self.record_missing_entry(context.view, tag);
         }
+        check_view(context.view)?;
         if u64::from(tag.base_height) >= context.ledger.height() {
             return Err(
                 Refusal::Contradiction(format!("offline_tag {tag} is not from an earlier disk of this node")).into()
@@ -63,8 +61,15 @@ impl Replica {
         }
         // A count may have seen the goods since the first try.
         let request = EntryRequest { ignore_later_counts: false, ..draft.request.clone() };
-        let offline_tag = Some(self.select_free_tag(context, &request, tag)?);
-        let request = EntryRequest { offline_tag, ..request };
+        let tag = self.select_free_tag(context, &request, tag)?;
+        // No allowance limits the entry, unless it is a copy, which the ledger rejects. Entries from before a new key or from
+        // release 0.4.0 have no proof. While they are awaited, a clerk may book goods with them, but not reverse any.
+        let is_copy = context.ledger.is_offline_tag_booked(context.depot, tag);
+        let is_awaited = self.offline.awaits_resend && request.kind != EntryKind::Reverse;
+        if !draft.has_offline_proof && !is_awaited && !is_copy && draft.role < Role::Supervisor {
+            return Err(Refusal::UnprovenResend.into());
+        }
+        let request = EntryRequest { offline_tag: Some(tag), ..request };
         let entry = counts::prepare_entry(context, &mut self.queue, &Draft { request, ..draft.clone() })?;
         // The entry is not overdue, so no hold keeps it for its date. Only the depot's own date can show that it was ahead.
         let (ledger_date, own_date) =
@@ -113,18 +118,10 @@ impl Replica {
         Ok(free_tag.ok_or(Refusal::OfflineQueueFull)?)
     }
 
-    /// Refuses every household's issue while a device may hold an offline entry that this disk lacks. A handover may be
-    /// for the same persons, and a withdrawal may name the position that the issue would get.
+    /// Refuses an issue to a household while a device may hold an offline handover to the same persons that this disk lacks.
     pub(super) fn check_resend_complete(&self, view: &View, request: &EntryRequest) -> Result<(), ClosedReason> {
-        let is_issue = matches!(request.kind, EntryKind::Issue | EntryKind::Basket | EntryKind::LateIssue)
-            && request.household.is_some();
-        if is_issue && self.is_resend_awaited(view) { Err(ClosedReason::AwaitsResend) } else { Ok(()) }
-    }
-
-    /// Returns whether `request` resends a withdrawal without `target_id` although the depot has served households again.
-    /// Another issue may then have the position of its scan, so it must not be sent.
-    pub(super) fn is_late_withdrawal(&self, view: &View, request: &EntryRequest) -> bool {
-        let tag = request.offline_tag.filter(|tag| tag.withdrawal.is_some());
-        !self.offline.awaits_resend && tag.is_some_and(|tag| !view.ledger.is_offline_tag_booked(view.depot, tag))
+        let is_issue = matches!(request.kind, EntryKind::Issue | EntryKind::Basket | EntryKind::LateIssue);
+        let is_awaited = |card| self.is_resend_awaited(view) && view.ledger.may_have_served_offline(view.depot, card);
+        if is_issue && request.household.is_some_and(is_awaited) { Err(ClosedReason::AwaitsResend) } else { Ok(()) }
     }
 }

@@ -108,3 +108,23 @@ fn counter_is_closed_while_one_device_is_ahead_until_the_date_is_stated() {
     let refusal = world.submit_request(0, request).unwrap_err();
     assert!(matches!(refusal, Refusal::OfflineRejection(..)), "{refusal:?}");
 }
+
+#[test]
+fn clerk_cannot_reverse_or_exceed_an_allowance_with_an_invented_tag() {
+    let mut world = World::create_running(0);
+    world.start_outage();
+    let issue = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 0, "is_offline": true});
+    world.submit_request(0, issue).unwrap();
+    let mut issue = world.sites[0].kept_entries[0].1.clone();
+    issue["quantity"] = super::SHARE.into();
+    world.drain_queues();
+    let submit_as_clerk = |world: &mut World, request: Value| {
+        let draft = Draft::new(serde_json::from_value(request).unwrap(), "amina".into(), Role::Clerk);
+        let clock = world.get_clock();
+        world.depots[0].submit_attempt(&Attempt::new("invented".into(), None, draft), clock).unwrap_err()
+    };
+    assert_eq!(submit_as_clerk(&mut world, issue), Refusal::UnprovenResend);
+    world.lose_disk();
+    let reversal = json!({"kind": "reverse", "target_sequence": 1, "is_offline": true, "offline_tag": "1-999-0-0"});
+    assert_eq!(submit_as_clerk(&mut world, reversal), Refusal::UnprovenResend);
+}

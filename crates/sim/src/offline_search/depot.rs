@@ -111,6 +111,8 @@ impl Depot {
         let replaces_id = request.as_object_mut().unwrap().remove("replaces_id").map(|id| id.as_str().unwrap().into());
         let draft =
             Draft { replaces_id, ..Draft::new(serde_json::from_value(request).unwrap(), "amina".to_owned(), role) };
+        // A device keeps the entry of the node's reply, which has its proof.
+        let draft = Draft { has_offline_proof: draft.request.offline_tag.is_some(), ..draft };
         let attempt = Attempt::new(id.to_owned(), Some(self.view.ledger.height()), draft);
         self.submit_attempt(&attempt, clock).map(|submission| submission.expect("a first try is recorded"))
     }

@@ -218,3 +218,63 @@ fn handover_is_booked_although_an_image_has_reused_its_tag() {
         assert_eq!(world.get_ledger().get_stock(0, 0), stock - 70);
     }
 }
+
+/// Serves card 0 its whole ration in an outage, and starts depot 0 from an image that precedes this.
+fn create_world_with_image() -> World {
+    let mut world = World::create_running(0);
+    world.start_outage();
+    let (image, record, clock) = (world.depots[0].take_backup(), world.depots[0].get_record(), world.get_clock());
+    world.submit_request(0, create_offline_issue(0, super::SHARE)).unwrap();
+    world.depots[0] = Depot::boot(0, image, Some(record), world.create_id());
+    world.depots[0].review_state(false, clock);
+    world
+}
+
+#[test]
+fn image_serves_nobody_once_a_device_has_shown_an_entry_that_it_lacks() {
+    let mut world = create_world_with_image();
+    let ((id, entry), clock) = (world.sites[0].kept_entries[0].clone(), world.get_clock());
+    world.depots[0].submit_request(&id, entry, Role::Clerk, clock).unwrap_err();
+    let result = world.submit_request(0, create_offline_issue(0, super::SHARE));
+    assert_eq!(result.unwrap_err(), Refusal::Closed(ClosedReason::DiskLost));
+}
+
+#[test]
+#[should_panic(expected = "known bug: an image serves a household again before any device has resent")]
+fn image_serves_no_household_twice() {
+    let result = create_world_with_image().submit_request(0, create_offline_issue(0, super::SHARE));
+    assert!(result.is_err(), "known bug: an image serves a household again before any device has resent");
+}
+
+#[test]
+#[should_panic(expected = "known bug: an untagged delivery does not take a shortage back")]
+fn pending_delivery_that_is_retried_after_its_handovers_gives_the_physical_stock() {
+    let mut world = World::create_running(0);
+    world.reduce_stock(0);
+    world.submit_request(0, create_receipt(500)).unwrap();
+    world.start_outage();
+    world.submit_request(0, create_offline_issue(0, 200)).unwrap();
+    world.lose_disk();
+    world.drain_queues();
+    world.submit_request(0, create_receipt(500)).unwrap();
+    world.drain_queues();
+    assert_eq!(
+        world.get_ledger().get_stock(0, 0),
+        300,
+        "known bug: an untagged delivery does not take a shortage back"
+    );
+}
+
+#[test]
+fn household_of_another_depot_is_served_while_resends_are_awaited() {
+    let mut world = World::create_running(0);
+    world.apply_operation(json!({"update": {"set_collection": {"policy": "any_depot"}}}));
+    world.lose_disk();
+    // Card 1 has moved away while the depot may have served it.
+    world.apply_operation(json!({"update": {"register_households": {"card": 1, "home_depot": 1}}}));
+    world.run_round();
+    let is_accepted = |card| {
+        world.submit_request(0, json!({"kind": "issue", "item": "rice", "quantity": 1, "household": card})).is_ok()
+    };
+    assert_eq!([23, 0, 1, 99].map(is_accepted), [true, false, false, false]);
+}

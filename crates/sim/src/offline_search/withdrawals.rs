@@ -2,7 +2,6 @@
 
 use serde_json::{Value, json};
 use slotledger_http_api::Role;
-use slotledger_replica::{ClosedReason, Refusal};
 
 use super::{Backup, Depot, HOUSEHOLD_COUNT, OPENING_STOCK, World, create_genesis};
 
@@ -51,13 +50,20 @@ impl World {
 
 #[test]
 fn resent_withdrawal_reverses_no_later_issue() {
-    let mut world = World::create_with_lost_withdrawal(0);
-    let result = world.submit_request(0, create_issue());
-    assert!(matches!(result, Err(Refusal::Closed(ClosedReason::AwaitsResend))), "{result:?}");
-    world.follow_devices(0);
-    world.submit_request(0, create_issue()).unwrap();
-    world.drain_queues();
-    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK - 1);
+    // Release 0.4.0 gave its devices no `target_id`.
+    for (has_target_id, is_committed) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut world = World::create_with_lost_withdrawal(0);
+        if !has_target_id {
+            let entry = world.sites[0].kept_entries[0].1.as_object_mut().unwrap();
+            entry.remove("target_id").unwrap();
+            let sequence = entry.remove("predicted_sequence").or_else(|| entry.remove("target_sequence"));
+            entry.insert("target_sequence".into(), sequence.unwrap());
+        }
+        world.submit_request(0, create_issue()).unwrap();
+        (0..5 * u8::from(is_committed)).for_each(|_| world.run_round());
+        world.drain_queues();
+        assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK - 1);
+    }
 }
 
 #[test]

@@ -135,12 +135,7 @@ impl Executor<'_> {
     }
 
     /// Returns whether `depot` is the home of `household` of `card`, or may still take itself for that of any of its persons.
-    pub(super) fn is_served_offline_by(
-        &self,
-        card: CardNumber,
-        household: Option<&Household>,
-        depot: NodeIndex,
-    ) -> bool {
+    pub fn is_served_offline_by(&self, card: CardNumber, household: Option<&Household>, depot: NodeIndex) -> bool {
         let first_card = household.and_then(|household| household.first_card).unwrap_or(card);
         household.and_then(Household::get_home_depot) == Some(depot)
             || self.transaction.get_size::<HouseholdHold>((first_card, depot)) > 0
