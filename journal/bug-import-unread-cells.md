@@ -31,3 +31,6 @@ A layout with a column of names, row numbers or signatures now has one question.
 
 Refusing every last row that equals the sum of three rows above it stopped 8 of the random histories, whose rows were all true. A row with a card is now in
 doubt if it sums five rows, or two if its card looks like a count. Tiny files can still meet that error, and `--sections` answers it.
+
+In three alternating runs on a host with a load of about 100, an import of 20 issues took 0.47 to 0.62 s before and 0.55 to 0.63 s after. One of 5,000 issues took
+58 to 63 s before and 57 to 69 s after. The later build was less optimized, so these figures show only that the cost is not large.
