@@ -21,7 +21,7 @@ const { cluster, devices } = await startFixture();
 const [{ node, openAs }, phone] = devices;
 
 describe("displayed values", { concurrency: 3 }, () => {
-  it("refuses to book another expiry date of a lot than the chosen one", async (test) => {
+  it("books the chosen expiry date of a lot, and refuses more than that date has", async (test) => {
     const goods = { item: "amoxicillin", lot: "X1" };
     const sender = cluster.getNode(2);
     await node.commitEntry({ kind: "receive", ...goods, quantity: 30, expires_on: "2089-01-31" });
@@ -29,34 +29,41 @@ describe("displayed values", { concurrency: 3 }, () => {
     await sender.commitEntry({ kind: "transfer", ...goods, quantity: 70, counterparty: 0 });
     await node.commitEntry({ kind: "confirm", ...goods, quantity: 70, counterparty: 2 });
     const page = await openAs(test, "supervisor", "Stock");
-    const refusal = /would take stock of lot X1 that expires on 31 Jan 2089, not 31 Jan 2090/;
+    await clickButton(locateRow(page, "Lots", "2090"), "Write off");
+    const dialog = await fillDialog(page, { Quantity: "75", Reason: "damaged" });
+    await clickButton(dialog, "Submit");
+    await waitForText(
+      dialog.getByRole("alert"),
+      /would take stock of lot X1 that expires on 31 Jan 2089, not 31 Jan 2090/,
+    );
+    await clickButton(dialog, "Cancel");
     /** @type {Record<string, Record<string, string>>} */
     const dialogs = {
       "Write off": { Quantity: "10", Reason: "damaged" },
       Supply: { Quantity: "10", Recipient: "clinic-1" },
       Transfer: { amoxicillin: "10", "To depot": "1" },
     };
-    for (const [name, fields] of Object.entries(dialogs)) {
+    for (const [index, [name, fields]] of Object.entries(dialogs).entries()) {
       await clickButton(locateRow(page, "Lots", "2090"), name);
-      const dialog = await fillDialog(page, fields);
-      await clickButton(dialog, "Submit");
-      await waitForText(dialog.getByRole("alert"), refusal);
-      await clickButton(dialog, "Cancel");
+      await submitDialog(page, fields);
+      // A supply leads to the counter.
+      await openPage(page, "Stock");
+      await waitForText(locateRow(page, "Lots", "2090"), new RegExp(` ${60 - 10 * index} dose`));
     }
     await clickButton(locateRow(page, "Lots", "2089"), "Write off");
-    await submitDialog(page, { Quantity: "10", Reason: "damaged" });
-    await waitForText(locateRow(page, "Lots", "2089"), /20 dose/);
+    await submitDialog(page, { Quantity: "5", Reason: "damaged" });
+    await waitForText(locateRow(page, "Lots", "2089"), /25 dose/);
 
-    await node.commitEntry({ kind: "transfer", ...goods, quantity: 90, counterparty: 1 });
+    await node.commitEntry({ kind: "transfer", ...goods, quantity: 65, counterparty: 1 });
     const receiverPage = await phone.openAs(test, "clerk", "Transfers");
-    await clickButton(locateRow(receiverPage, "Incoming", "X1"), "Confirm arrival");
-    const dialog = await fillDialog(receiverPage, {
-      "Kept of 20 dose amoxicillin (lot X1)": "0",
-      "Kept of 70 dose amoxicillin (lot X1)": "70",
+    await clickButton(locateRow(receiverPage, "Incoming", "25 dose"), "Confirm arrival");
+    await submitDialog(receiverPage, {
+      "Kept of 25 dose amoxicillin (lot X1)": "0",
+      "Kept of 40 dose amoxicillin (lot X1)": "40",
       "Any remainder": "transit",
     });
-    await clickButton(dialog, "Submit");
-    await waitForText(dialog.getByRole("alert"), refusal);
+    await openPage(receiverPage, "Stock");
+    await waitForText(locateRow(receiverPage, "Lots", "X1"), /2090.* 40 dose/);
   });
 
   it("counts an old waybill once, and lists the goods of a reversed return once", async (test) => {

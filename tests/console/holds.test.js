@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import { assertVerdict, clickButton, locateRow, submitDialog, waitForText } from "./browser.js";
+import { assertVerdict, clickButton, locateRow, openReceipt, submitDialog, waitForText } from "./browser.js";
 import { startFixture } from "./fixture.js";
 
 const { describeOnDevices } = await startFixture();
@@ -25,10 +25,15 @@ describeOnDevices("holds", 1, ({ node, openAs }) => {
     const supply = { kind: "issue", item: "amoxicillin", quantity: 1, recipient: "clinic-1" };
     assert.match((await node.sendRequest("predictions", supply)).reason, /lot A1 is on hold/);
 
+    const dialog = await openReceipt(page, "amoxicillin", { Lot: "a1" });
+    await dialog.getByText("Lot A1 is on hold at this depot.").waitFor();
+    await clickButton(dialog, "Cancel");
+
     const supervisorPage = await openAs(test, "supervisor", "Stock");
     await clickButton(locateRow(supervisorPage, "Lots", "A1"), "Release");
     await submitDialog(supervisorPage);
     await row.getByRole("button", { name: "Hold" }).waitFor();
+    await page.getByRole("heading", { name: "Released" }).waitFor();
     await verdict.filter({ hasText: "is now on hold" }).waitFor({ state: "detached" });
     await assertVerdict(counterPage, "clinic-1", "Hand over");
   });

@@ -35,5 +35,7 @@ describeOnDevices("tokens", 1, ({ node, openAs }) => {
     await clickButton(dialog, "Revoke");
     await row.waitFor({ state: "detached" });
     await holderPage.getByText("Your access token is no longer valid").first().waitFor();
+    await waitForText(holderPage.locator(".indicator"), /No access/);
+    assert.equal(await holderPage.getByText("serve them on a tally sheet").count(), 0);
   });
 });

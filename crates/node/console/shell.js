@@ -62,7 +62,10 @@ function createHeader({ api: { session }, catalog, statusFeed }, signOut) {
   function updateHeader() {
     const { status } = statusFeed;
     updateText(title, getDepotName(catalog, session.depot));
-    updateText(indicator, status ? describeState(catalog, status).title : "No connection");
+    updateText(
+      indicator,
+      status ? describeState(catalog, status).title : statusFeed.isTokenRefused ? "No access" : "No connection",
+    );
     indicator.className = `indicator ${status?.state === "ready" ? "healthy" : "unhealthy"}`;
   }
 
@@ -113,7 +116,11 @@ export async function startShell(api, signOut, scanAlert) {
     const isExplained = status?.state === "ready" || location.hash === "#network";
     const advice = status ? describeState(catalog, status).advice : error;
     const hasPaperFallback =
-      isOutage(status) && !status?.offline_counter.is_open && hasRole("clerk") && catalog.late_issues;
+      isOutage(status) &&
+      !statusFeed.isTokenRefused &&
+      !status?.offline_counter.is_open &&
+      hasRole("clerk") &&
+      catalog.late_issues;
     updateText(stateAlert, isExplained ? "" : hasPaperFallback ? `${advice} ${PAPER_ADVICE}` : advice);
     if (!api.hasLostBlocks) heightAlert.remove();
     else if (!heightAlert.isConnected) stateAlert.before(heightAlert);

@@ -1,5 +1,6 @@
 /** @file The node's latest status, shared by the header and the pages. */
 
+import { hasStatus } from "./api.js";
 import { startPolling } from "./polling.js";
 
 /** @import { Api } from "./api.js" */
@@ -10,6 +11,8 @@ const POLL_INTERVAL_MS = 1000;
 /** Dispatches `change` after each poll. */
 export class StatusFeed extends EventTarget {
   error = "";
+  /** Whether the node has refused this device's token in the last poll. */
+  isTokenRefused = false;
 
   /**
    * @param {Api} api
@@ -21,7 +24,14 @@ export class StatusFeed extends EventTarget {
     this.lastStatus = firstStatus;
     /** Starts the next poll early. */
     this.refresh = startPolling({
-      task: async () => (this.lastStatus = await api.getStatus()),
+      task: async () => {
+        try {
+          [this.lastStatus, this.isTokenRefused] = [await api.getStatus(), false];
+        } catch (error) {
+          this.isTokenRefused = hasStatus(error, 401);
+          throw error;
+        }
+      },
       intervalMs: POLL_INTERVAL_MS,
       reportError: (message) => {
         this.error = message;

@@ -218,6 +218,7 @@ export function getVerdict(context, entry) {
     case "applied":
       return getAcceptedVerdict(context, entry);
     case "reversed":
+      if (request.kind === "hold_lot") return createVerdict("go", "Released", reason);
       return createRefusal(request.kind === "flag" ? "Dismissed" : "Reversed", reason);
     case "rejected":
     case "refused": {

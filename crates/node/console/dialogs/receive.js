@@ -11,7 +11,7 @@ import { openEntryDialog } from "./entry-dialog.js";
 import { createDateInput, createTimeInput } from "./time-input.js";
 
 /** @import { Child } from "../dom.js" */
-/** @import { Context, EntryRequest, Waybill } from "../types.js" */
+/** @import { Context, EntryRequest, Lot, Waybill } from "../types.js" */
 
 const MISSING_WAYBILL_ADVICE =
   "Do not receive these goods: they would be booked again with their waybill. Ask the sending depot to book it, and then confirm it with the date of arrival.";
@@ -19,9 +19,10 @@ const MISSING_WAYBILL_ADVICE =
 /**
  * @param {Context} context
  * @param {string} item A lot-tracked item.
+ * @param {Lot[]} lots This depot's lots.
  * @returns {{children: Child[], getFields: () => Partial<EntryRequest>}}
  */
-function createLotInput({ api, statusFeed }, item) {
+function createLotInput({ api, statusFeed }, item, lots) {
   const lot = createScannableInput();
   const expiry = createDateInput();
   const acknowledgement = createAcknowledgement("Receive it although it cannot be issued");
@@ -31,14 +32,15 @@ function createLotInput({ api, statusFeed }, item) {
   function updateWarning() {
     const code = lot.value.trim().toUpperCase();
     const isExpired = expiry.value !== "" && expiry.value < statusFeed.lastStatus.date;
-    const row = { lot: code, expires_on: expiry.value, is_expired: isExpired };
+    const stockedRow = lots.find((other) => other.item === item && other.lot === code);
+    const row = { ...stockedRow, lot: code, expires_on: expiry.value, is_expired: isExpired };
     acknowledgement.update(describeUnusableLot({ ...row, is_recalled: recalledCodes.includes(code) }));
   }
 
   lot.oninput = expiry.oninput = updateWarning;
   api.read(`recalls/${encodeURIComponent(item)}`, { allow_stale: true }).then(
-    ({ lots }) => {
-      recalledCodes = lots;
+    (reply) => {
+      recalledCodes = reply.lots;
       updateWarning();
     },
     // Without a node the entry is still saved, and the stock page marks the lot later.
@@ -54,8 +56,9 @@ function createLotInput({ api, statusFeed }, item) {
  * @param {Context} context
  * @param {string} itemCode
  * @param {Waybill[]} waybills The open ones to this depot.
+ * @param {Lot[]} lots This depot's lots.
  */
-export function openReceiveDialog(context, itemCode, waybills) {
+export function openReceiveDialog(context, itemCode, waybills, lots) {
   const { catalog } = context;
   const item = getItem(catalog, itemCode);
   /** @type {[string, string][]} */
@@ -69,7 +72,7 @@ export function openReceiveDialog(context, itemCode, waybills) {
   const supplier = createElement("input", { required: true, pattern: String.raw`.*\S.*` });
   const reference = Object.assign(createScannableInput(), { required: false, placeholder: "Optional" });
   const amount = createAmountInput(catalog, item, "Quantity");
-  const lotInput = item.is_lot_tracked ? createLotInput(context, itemCode) : null;
+  const lotInput = item.is_lot_tracked ? createLotInput(context, itemCode, lots) : null;
   const time = createTimeInput(context, "When did the goods arrive?");
   const supplierFields = createElement(
     "fieldset",

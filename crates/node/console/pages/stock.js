@@ -34,7 +34,7 @@ export function createStockPage(context) {
     if (!findItem(catalog, goods.item) || goods.depot !== api.session.depot || !hasRole("clerk")) return [];
     const isLot = "lot" in goods;
     return [
-      !isLot && createButton("Receive", () => openReceiveDialog(context, goods.item, incomingWaybills)),
+      !isLot && createButton("Receive", () => openReceiveDialog(context, goods.item, incomingWaybills, lots)),
       createButton("Transfer", () => openTransferDialog(context, lots, [goods])),
       catalog.recipients.length > 0 && createButton("Supply", () => openSupplyDialog(context, goods)),
       isLot && !isHeld(goods) && createButton("Hold", () => openHoldDialog(context, goods)),

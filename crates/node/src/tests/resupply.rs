@@ -209,3 +209,35 @@ fn entitlements_follow_a_scheduled_ration() {
         assert_eq!(find_supply(&overview["depots"][2]["items"], "rice")["next_entitlements"], expected, "day {day}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: use of an empty depot")]
+fn days_without_stock_do_not_lower_the_rate_of_use() {
+    let mut depot = Depot::new();
+    depot.append_requests(2, &[create_write_off("diesel", 15_000)]);
+    for day in 1..=5 {
+        depot.append_requests(2, &[create_supply("diesel", 1000)]);
+        depot.set_day(day);
+    }
+    depot.set_day(29);
+    let overview = read_overview(&depot, "");
+    let supply = find_supply(&overview["depots"][2]["items"], "diesel");
+    assert_eq!(supply["stock"], 0);
+    assert_eq!(supply["other_use"], 30_000, "known bug: use of an empty depot");
+}
+
+#[test]
+#[should_panic(expected = "known bug: hold without stock")]
+fn held_lot_is_listed_after_it_has_run_out() {
+    let mut depot = Depot::new();
+    let receipt =
+        json!({"kind": "receive", "item": "amoxicillin", "quantity": 5, "lot": "A", "expires_on": "2090-01-31"});
+    let hold = json!({"kind": "hold_lot", "item": "amoxicillin", "lot": "A"});
+    depot.append_requests(
+        2,
+        &[receipt, hold, json!({"kind": "write_off", "item": "amoxicillin", "quantity": 5, "lot": "A"})],
+    );
+    depot.store_blocks();
+    let reply = depot.read_path("/v1/lots?depot=2");
+    assert!(reply.to_string().contains("hold_sequence"), "known bug: hold without stock");
+}
