@@ -458,3 +458,21 @@ fn running_time_continues_after_a_restart() {
     assert_eq!(read_start_ms(&depot), HOUR_MS + 1);
     assert_eq!(Reader::open(&depot.config.data_dir).unwrap().find_submission("2").unwrap(), Some(restored));
 }
+
+#[test]
+fn scan_is_questioned_if_persons_of_its_card_have_just_collected_on_another() {
+    let (mut depot, clocks) = (Depot::new(), Clocks::default());
+    let households = [17, 18].map(|card| json!({"card": card, "size": 6}));
+    for operation in
+        [json!({"register_households": households}), json!({"update": {"set_registration": {"is_enabled": true}}})]
+    {
+        depot.commit_operation(serde_json::from_value(operation).unwrap());
+    }
+    depot.commit_request(&create_scan(17, "rice"), Some(0.0));
+    depot.commit_elsewhere(json!({"kind": "split_household", "household": 17, "new_card": 19, "size": 2}));
+    depot.commit_elsewhere(json!({"kind": "merge_household", "household": 17, "new_card": 18, "size": 2}));
+    for card in [18, 19] {
+        assert!(depot.get_question(&create_scan(card, "rice"), clocks).contains("on card 17"));
+        assert!(!depot.is_questioned(&create_scan(card, "oil"), clocks));
+    }
+}

@@ -8,7 +8,9 @@ use std::ops::ControlFlow;
 
 use serde_json::json;
 use slotledger_http_api::{DateJump, DistinctFrom, Downtime, RepetitionCheck, Role};
-use slotledger_ledger::{Answer, Card, CardNumber, Date, EntryKind, EntryRequest, ItemIndex, OccurredOn, Question};
+use slotledger_ledger::{
+    Answer, Card, CardNumber, Collection, Date, EntryKind, EntryRequest, ItemIndex, OccurredOn, Question,
+};
 
 use super::attempt::{Draft, RepetitionDraft};
 use super::similarity::Event;
@@ -360,10 +362,20 @@ impl Comparison<'_> {
             let is_listed = |item: ItemIndex, date: Date| {
                 events.iter().any(|(candidate, earlier)| earlier.has_item(item) && candidate.date >= Some(date))
             };
-            let unlisted = ledger.list_collections(card).into_iter().find(|&(item, collection)| {
-                let is_recent = collection.depot == self.view.depot && collection.date >= first_date;
-                is_recent && event.has_item(item) && !is_listed(item, collection.date)
-            });
+            let is_recent = |item: ItemIndex, collection: Collection| {
+                collection.depot == self.view.depot && collection.date >= first_date && event.has_item(item)
+            };
+            let mut brought_collections = ledger.list_brought_collections(card).into_iter();
+            if let Some((other_card, item, collection)) = brought_collections.find(|&(_, item, it)| is_recent(item, it))
+            {
+                let (name, date) =
+                    (ledger.catalog().items[usize::from(item)].get_name(), collection.date.format_day_and_month());
+                return Ok(Some(format!(
+                    "Persons of this household collected {name} here on {date}, on card {other_card}."
+                )));
+            }
+            let mut collections = ledger.list_collections(card).into_iter();
+            let unlisted = collections.find(|&(item, it)| is_recent(item, it) && !is_listed(item, it.date));
             return Ok(unlisted.and_then(|(item, collection)| {
                 let (name, date) =
                     (ledger.catalog().get_item(item)?.get_name(), collection.date.format_day_and_month());
