@@ -8,8 +8,8 @@ use slotledger_consensus::wire::{
     Frame, HashPrefix, Report, SizeClass, UNSCHEDULED_BATCH_HEADER_BYTES, UnscheduledBatch,
 };
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Batch, EncodedEntry, Entry, Line, Receive};
-use slotledger_row_codec::RowModel;
+use slotledger_ledger::{Batch, Date, EncodedEntry, Entry, Ledger, Line, Receive, Reverse, Transfer};
+use slotledger_row_codec::{MAX_ENTRIES_PER_BYTE, RowModel};
 
 use crate::context::Context;
 use crate::turn::Turn;
@@ -23,6 +23,28 @@ pub fn create_receipt(quantity: u64) -> EncodedEntry {
 /// Returns enough receipts to fill `row_bytes`. No row model can compress their quantities.
 pub fn create_random_receipts(row_bytes: usize, rng: &mut impl Rng) -> Vec<EncodedEntry> {
     (0..row_bytes.div_ceil(2)).map(|_| create_receipt(rng.random_range(1..1 << 17))).collect()
+}
+
+/// Returns enough entries of `depot` after `parent` to fill `row_bytes`: the receipts of as many lots as it may hold, and
+/// then a transfer of them all at each even sequence number, and its reversal at each odd one.
+pub fn create_costly_entries(parent: &Ledger, depot: NodeIndex, row_bytes: usize) -> Vec<EncodedEntry> {
+    const LOT_COUNT: u64 = 32;
+    let item = parent.catalog().items.iter().position(|item| item.is_lot_tracked).unwrap_or_default() as u16;
+    let (first_sequence, held_count) = (parent.get_next_sequence(depot), parent.get_lots(Some(depot)).len() as u64);
+    let is_in_transit = held_count == 0 && first_sequence > LOT_COUNT && first_sequence % 2 == 1;
+    let missing_count = if is_in_transit { 0 } else { LOT_COUNT.saturating_sub(held_count) };
+    let create_entry = |sequence: u64| -> Entry {
+        if sequence < first_sequence + missing_count {
+            let line = Line { item, quantity: 1, lot: format!("{sequence:X}").parse().ok() };
+            Receive { line, expires_on: Some(Date::MAX) }.into()
+        } else if sequence.is_multiple_of(2) {
+            Transfer { line: Line { item, quantity: LOT_COUNT, lot: None }, counterparty: u16::from(depot == 0) }.into()
+        } else {
+            Reverse { sequence: sequence - 1, reason: None, ignores_later_counts: false }.into()
+        }
+    };
+    let entries = (first_sequence..).take(MAX_ENTRIES_PER_BYTE * row_bytes).map(create_entry);
+    entries.map(|entry| entry.encode().expect("all fields are within the ledger's ranges")).collect()
 }
 
 /// Returns an unscheduled batch with this depot's signature on a receipt of `quantity`.

@@ -39,9 +39,9 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    /// Executes `block` on `parent`.
-    pub fn execute(parent: &Ledger, block: Block) -> Result<Arc<Self>, BlockError> {
-        let execution = parent.execute(&block)?;
+    /// Executes `block` on `parent`, without the entries that exceed their depots' shares of work (rule F3).
+    pub fn execute(parent: &Ledger, mut block: Block) -> Result<Arc<Self>, BlockError> {
+        let execution = parent.execute_within_shares(&mut block)?;
         let mut ledger = parent.clone();
         ledger.apply(execution.clone());
         Ok(Arc::new(Self { parent: parent.clone(), block, execution, ledger }))

@@ -51,6 +51,9 @@ pub enum BlockError {
     /// This depot is not in the committee.
     #[error("depot {0} has a batch but is not a committee member")]
     NotMember(NodeIndex),
+    /// This depot has exceeded its share of work, so that none of its entries may be in the block.
+    #[error("depot {0} has a batch but has exceeded its share of work")]
+    DeferredBatch(NodeIndex),
     /// A quorum has started rules that this software lacks. It can execute no further block.
     #[error("the ledger runs rule version {active}, and this software has versions up to {supported}; upgrade it")]
     UnsupportedRuleVersion {

@@ -7,7 +7,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use unicode_normalization::UnicodeNormalization;
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
 
-use crate::layout::Layout;
+use crate::{
+    layout::Layout,
+    unicode::{is_alphanumeric, is_whitespace, to_uppercase},
+};
 
 /// A card in an entry: its number, or [`REGISTER_INDEX_BASE`] plus its index in the register.
 pub type CardNumber = u64;
@@ -79,15 +82,15 @@ impl FromStr for Card {
 impl Card {
     /// Parses a card in an entry or an operation. All nodes must agree on which texts those may hold.
     pub(crate) fn parse_stored(input: &str) -> Result<Self, CardError> {
-        let text = input.split_whitespace().collect::<Vec<_>>().join(" ").to_uppercase();
+        let text = to_uppercase(&Vec::from_iter(input.split(is_whitespace).filter(|word| !word.is_empty())).join(" "));
         let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
         let card = if is_digits(&text) {
             text.parse().ok().filter(|&number| number <= MAX_CARD_NUMBER).map(Self::Number)
         } else {
             // "123.0" is a number that a spreadsheet has reformatted, and must not become a second card.
-            let is_valid = text.starts_with(char::is_alphanumeric)
-                && text.ends_with(char::is_alphanumeric)
-                && text.chars().all(|character| character.is_alphanumeric() || "-/._ ".contains(character))
+            let is_valid = text.starts_with(is_alphanumeric)
+                && text.ends_with(is_alphanumeric)
+                && text.chars().all(|character| is_alphanumeric(character) || "-/._ ".contains(character))
                 && !text.split_once('.').is_some_and(|(whole, fraction)| is_digits(whole) && is_digits(fraction));
             ArrayString::from(&text).ok().filter(|_| is_valid).map(|text| Self::Printed(PrintedCard(text)))
         };

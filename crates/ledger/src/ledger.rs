@@ -20,8 +20,8 @@ use crate::{
 const SHARED_EXECUTION_COUNT: usize = 16;
 const CARD_TREE_RULE_VERSION: u32 = 3;
 
-/// An execution with [`Block::hash_entries`] of its block.
-type SharedExecution = (Digest, Execution);
+/// A result of [`Ledger::run_block`], after the parent's hash, [`Block::hash_entries`] and `is_limited`.
+type SharedExecution = ((Digest, Digest, bool), Result<Execution, Vec<usize>>);
 
 /// The state after a chain of blocks. A clone takes constant time and shares all unchanged memory.
 #[derive(Clone, Debug)]
@@ -140,24 +140,47 @@ impl Ledger {
         self.state.link_key.as_ref()?.rotation.open(self.committee(), secret_key)
     }
 
-    /// Executes `block` as the next block, without changing the ledger.
+    /// Executes all of `block` as the next block, without changing the ledger. Its work has no bound, so a block from the
+    /// radio goes to [`Ledger::execute_within_shares`].
     pub fn execute(&self, block: &Block) -> Result<Execution, BlockError> {
         self.validate_block(block)?;
+        Ok(self.run_block(block, false).expect("no entry is skipped without a limit"))
+    }
+
+    /// Cuts each batch of `block` where its depot's share of work ends, and executes the rest as the next block. All
+    /// nodes cut alike, and a second call cuts nothing. A block of an earlier rule version than 5 stays whole.
+    pub fn execute_within_shares(&self, block: &mut Block) -> Result<Execution, BlockError> {
+        self.validate_block(block)?;
+        let depots = block.batches.iter().map(|batch| batch.depot).collect();
+        if let Some(depot) = self.select_deferred_depots(depots).iter().next() {
+            return Err(BlockError::DeferredBatch(depot));
+        }
+        // The start of a block depends on all its entries, so one that was cut is executed again.
+        loop {
+            match self.run_block(block, true) {
+                Ok(execution) => return Ok(execution),
+                Err(entry_counts) => {
+                    block.batches.iter_mut().zip(entry_counts).for_each(|(batch, count)| batch.entries.truncate(count));
+                }
+            }
+        }
+    }
+
+    /// Fails with the number of entries that each batch may have, if `block` `is_limited` and has more.
+    fn run_block(&self, block: &Block, is_limited: bool) -> Result<Execution, Vec<usize>> {
         let entries_hash = block.hash_entries();
         let Some(shared_executions) = &self.shared_executions else {
-            return Ok(self.compute_execution(block, entries_hash));
+            return self.compute_execution(block, entries_hash, is_limited);
         };
         let mut executions = shared_executions.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_match = |(hash, execution): &&SharedExecution| {
-            execution.header.parent_hash == self.block_hash && *hash == entries_hash
-        };
-        if let Some((_, execution)) = executions.iter().find(is_match) {
-            return Ok(execution.clone());
+        let key = (self.block_hash, entries_hash, is_limited);
+        if let Some((_, result)) = executions.iter().find(|(other, _)| *other == key) {
+            return result.clone();
         }
-        let execution = self.compute_execution(block, entries_hash);
+        let result = self.compute_execution(block, entries_hash, is_limited);
         executions.truncate(SHARED_EXECUTION_COUNT - 1);
-        executions.push_front((entries_hash, execution.clone()));
-        Ok(execution)
+        executions.push_front((key, result.clone()));
+        result
     }
 
     /// Advances the ledger by the block that `execution` came from.
@@ -209,8 +232,17 @@ impl Ledger {
         self.genesis_card_count..next_index.map_or(0, |NextRegisterIndex(index)| index)
     }
 
-    fn compute_execution(&self, block: &Block, unsalted_entries_hash: Digest) -> Execution {
-        let BlockResult { mut state, outcomes, sequences, movements } = self.create_executor().execute_block(block);
+    fn compute_execution(
+        &self,
+        block: &Block,
+        unsalted_entries_hash: Digest,
+        is_limited: bool,
+    ) -> Result<Execution, Vec<usize>> {
+        let BlockResult { mut state, outcomes, sequences, movements, entry_counts } =
+            self.create_executor().execute_block(block, is_limited);
+        if outcomes.len() < block.count_entries() {
+            return Err(entry_counts);
+        }
         let salt = (self.rule_version() > crate::FIRST_RULE_VERSION && !block.batches.is_empty())
             .then(|| BlockSalt::derive(&mut state, &self.header, &unsalted_entries_hash))
             .map(|salt| salt.add_cards(block, self.list_proven_register_indexes(), |number| self.get_card(number)));
@@ -230,7 +262,7 @@ impl Ledger {
             next_committee_hash: state.committee.hash(),
         };
         let block_hash = header.compute_block_hash(&self.chain_id);
-        Execution {
+        Ok(Execution {
             block_hash,
             state_root: header.state_root,
             header,
@@ -240,6 +272,6 @@ impl Ledger {
             movements,
             has_changed_spellings,
             state,
-        }
+        })
     }
 }

@@ -37,7 +37,10 @@ impl Node {
         if roster.coordinators() != coordinators {
             self.grid.censorship = CensorshipMonitor::default();
         }
-        self.grid.censorship.retain_batches(|offer| roster.is_active() && offer.continues(self.chain.ledger()));
+        let ledger = self.chain.ledger();
+        self.grid.censorship.retain_batches(|offer| {
+            roster.is_active() && offer.continues(ledger) && !ledger.has_work_debt(offer.batch.depot)
+        });
         if self.grid.censorship.list_offers().next().is_some() && !self.is_quorum_running(slot) {
             self.grid.censorship.postpone_batches();
         } else if is_current {
@@ -115,8 +118,7 @@ impl Node {
         let committed = self.chain.ledger();
         let is_own_entry_late = self.mempool.is_recovered()
             && self
-                .mempool
-                .get_oldest_time(committed, self.get_latest_ledger())
+                .get_wait_start(self.get_latest_ledger())
                 .is_some_and(|time| self.count_slots_since(time) >= wait_slots);
         let waiting_count = self.grid.peers.count_waiting_depots(GridTime::of_slot(min_slot), 0);
         (is_own_entry_late

@@ -406,6 +406,11 @@ impl Peers {
         self.rounds.record_block(height, rows.batches.iter().map(Vec::len).sum(), time);
     }
 
+    /// Forgets that `depots` have waited, since the leader is not the cause (rule F3).
+    pub fn clear_starvation(&mut self, depots: NodeSet) {
+        depots.iter().for_each(|depot| self.get_peer_mut(depot).starvation = Default::default());
+    }
+
     /// Records `grants`. If the block `is_full`, it charges them to the depots' credits, once per round.
     pub fn record_grants(&mut self, grants: &Grants, is_full: bool) {
         for (depot, size) in grants.depots.iter().zip(&grants.sizes) {

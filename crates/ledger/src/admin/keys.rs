@@ -48,7 +48,7 @@ pub(crate) fn check_no_negation(public_keys: &[PublicKey], role: &str) -> Result
 pub(crate) fn validate_officer_names(names: &[String], officers: &Officers) -> Result<(), AdminError> {
     let mut seen_names = HashSet::new();
     let is_valid = |name: &String| {
-        name.is_empty() || is_valid_text(name, MAX_NAME_BYTES) && seen_names.insert(name.to_lowercase())
+        name.is_empty() || is_valid_text(name, MAX_NAME_BYTES) && seen_names.insert(crate::unicode::to_lowercase(name))
     };
     if names.len() > officers.public_keys.len() || !names.iter().all(is_valid) {
         return Err(AdminError::Invalid(format!(

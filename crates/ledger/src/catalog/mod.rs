@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{ItemIndex, MAX_QUANTITY, MAX_STOCK, RecipientIndex, UtcOffset, fields::is_valid_text};
+use crate::{ItemIndex, MAX_QUANTITY, MAX_STOCK, RecipientIndex, UtcOffset, fields::is_valid_text, unicode};
 
 /// The largest number of items in a catalog.
 pub const MAX_ITEM_COUNT: usize = 1024;
@@ -355,8 +355,8 @@ impl Catalog {
 
 /// Compares names without regard to letter case and spacing.
 fn is_same_name(left: &str, right: &str) -> bool {
-    let [left, right] =
-        [left, right].map(|name| name.chars().filter(|it| !it.is_whitespace()).flat_map(char::to_lowercase));
+    let [left, right] = [left, right]
+        .map(|name| name.chars().filter(|&it| !unicode::is_whitespace(it)).flat_map(unicode::iter_lowercase));
     left.eq(right)
 }
 
@@ -378,8 +378,8 @@ fn validate_codes<'a>(codes: impl Iterator<Item = &'a String>) -> Result<(), Cat
     let mut seen_codes = std::collections::BTreeSet::new();
     for code in codes {
         let is_well_formed = code.len() <= MAX_CODE_BYTES
-            && code.starts_with(char::is_alphanumeric)
-            && code.chars().all(|character| character.is_alphanumeric() || "_-.".contains(character));
+            && code.starts_with(unicode::is_alphanumeric)
+            && code.chars().all(|character| unicode::is_alphanumeric(character) || "_-.".contains(character));
         if !is_well_formed {
             return Err(CatalogError::InvalidCode(code.clone()));
         }

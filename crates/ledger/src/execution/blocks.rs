@@ -10,16 +10,27 @@ pub(crate) struct BlockResult {
     pub outcomes: Vec<Outcome>,
     pub sequences: Vec<u64>,
     pub movements: Vec<Movement>,
+    /// By batch, the number of its entries that were executed.
+    pub entry_counts: Vec<usize>,
 }
 
 impl Executor<'_> {
-    /// Executes a block whose structure is valid.
-    pub fn execute_block(self, block: &Block) -> BlockResult {
-        self.execute_observed_block(block, |_, _| ())
+    /// Executes a block whose structure is valid. If it `is_limited`, entries beyond their depot's share of work are skipped.
+    pub fn execute_block(self, block: &Block, is_limited: bool) -> BlockResult {
+        self.execute_batches(block, is_limited, |_, _| ())
     }
 
     /// Calls `observe` with a rising index: before each entry, after the last, and after the operations that are due.
-    pub fn execute_observed_block(mut self, block: &Block, mut observe: impl FnMut(&mut Self, usize)) -> BlockResult {
+    pub fn execute_observed_block(self, block: &Block, observe: impl FnMut(&mut Self, usize)) -> BlockResult {
+        self.execute_batches(block, false, observe)
+    }
+
+    fn execute_batches(
+        mut self,
+        block: &Block,
+        is_limited: bool,
+        mut observe: impl FnMut(&mut Self, usize),
+    ) -> BlockResult {
         let entry_count = block.count_entries();
         let (mut outcomes, mut sequences) = (Vec::with_capacity(entry_count), Vec::with_capacity(entry_count));
         self.start_count_rules();
@@ -39,13 +50,21 @@ impl Executor<'_> {
         if self.has_frozen_rules() {
             self.start_lot_history();
         }
-        for batch in &block.batches {
+        let accounts = self.open_work_accounts(&Vec::from_iter(block.batches.iter().map(|batch| batch.depot)));
+        let mut entry_counts = Vec::with_capacity(accounts.len());
+        for (batch, mut account) in block.batches.iter().zip(accounts) {
             self.start_batch(batch.depot);
+            let first_index = outcomes.len();
             for entry in &batch.entries {
+                if is_limited && !account.allows_entry() {
+                    break;
+                }
                 observe(&mut self, outcomes.len());
                 sequences.push(self.depot_record.next_sequence);
-                outcomes.push(self.execute_entry(entry));
+                outcomes.push(self.execute_charged_entry(entry, &mut account));
             }
+            entry_counts.push(outcomes.len() - first_index);
+            self.close_work_account(account);
             self.transaction.put(batch.depot, &self.depot_record);
         }
         observe(&mut self, entry_count);
@@ -68,6 +87,6 @@ impl Executor<'_> {
         }
         observe(&mut self, entry_count + 1);
         let movements = std::mem::take(&mut self.movements);
-        BlockResult { state: self.commit_state(), outcomes, sequences, movements }
+        BlockResult { state: self.commit_state(), outcomes, sequences, movements, entry_counts }
     }
 }

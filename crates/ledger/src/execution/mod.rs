@@ -4,6 +4,7 @@ mod blocks;
 mod date_reports;
 mod entries;
 mod preview;
+mod work;
 
 use slotledger_crypto::Digest;
 

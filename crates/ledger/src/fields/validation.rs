@@ -1,11 +1,13 @@
 //! The constraints on fields that their types do not express.
 
 use super::{EncodeError, Line, MAX_QUANTITY, MAX_WAYBILL_LINES};
-use crate::{CardNumber, MAX_CARD_NUMBER, card::get_register_index};
+use crate::{CardNumber, MAX_CARD_NUMBER, card::get_register_index, unicode::is_whitespace};
 
 /// Returns whether `text` has 1 to `max_bytes` bytes, no control character and no space at either end.
 pub(crate) fn is_valid_text(text: &str, max_bytes: usize) -> bool {
-    (1..=max_bytes).contains(&text.len()) && text.trim() == text && !text.contains(char::is_control)
+    (1..=max_bytes).contains(&text.len())
+        && text.trim_matches(is_whitespace) == text
+        && !text.contains(char::is_control)
 }
 
 pub(crate) fn check_quantity(quantity: u64, minimum: u64) -> Result<(), EncodeError> {

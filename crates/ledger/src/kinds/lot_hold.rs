@@ -108,7 +108,7 @@ impl Executor<'_> {
     }
 
     pub fn check_not_held(&self, item: ItemIndex, lot: &LotCode) -> Result<(), Rejection> {
-        let sequence = self.transaction.get(self.depot).and_then(|holds: LotHolds| holds.find_sequence(item, lot));
+        let sequence = self.transaction.inspect(self.depot, |holds: &LotHolds| holds.find_sequence(item, lot));
         sequence.map_or(Ok(()), |sequence| Err(Rejection::HeldLot { lot: lot.clone(), sequence }))
     }
 }

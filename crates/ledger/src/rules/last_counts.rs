@@ -6,13 +6,15 @@ use super::Executor;
 use crate::{
     Date, ItemIndex, LotCode,
     state::{
-        CountHistory, CountLog, CountOrigin, CountRulesStart, DepotRecord, LastCount, LastCounts, LotHistoryStart,
-        Stock, UndoRecord,
+        CountHistory, CountLog, CountOrigin, CountRulesStart, CountedLotCount, DepotRecord, LastCount, LastCounts,
+        LotHistoryStart, Stock, UndoRecord,
     },
 };
 
 /// The number of lots per depot and item whose last count is kept.
 const MAX_LAST_COUNTS: usize = 96;
+/// The same for all items of a depot. Beyond it, the count of a new lot replaces another of its item.
+const MAX_COUNTED_LOTS: usize = 4096;
 
 impl LastCount {
     /// Returns the bound for counts up to `sequence` and `last_date`, whose cut-offs and dates are not known.
@@ -66,9 +68,11 @@ impl Executor<'_> {
     }
 
     fn find_uncorrected_count(&self, depot: NodeIndex, item: ItemIndex, lot: Option<&LotCode>) -> Option<LastCount> {
-        let LastCounts { counts, evicted_count } = self.transaction.get((depot, item)).unwrap_or_default();
-        let count = counts.into_iter().find(|(other, _)| other.as_ref() == lot).map(|(_, count)| count);
-        count.or(evicted_count).or_else(|| self.find_count_of_earlier_rules(depot, item, lot))
+        let count = self.transaction.inspect((depot, item), |LastCounts { counts, evicted_count }| {
+            let count = counts.iter().find(|(other, _)| other.as_ref() == lot).map(|(_, count)| count);
+            count.or(evicted_count.as_ref()).cloned()
+        });
+        count.or_else(|| self.find_count_of_earlier_rules(depot, item, lot))
     }
 
     /// Records that the stock now rests on the last count of `item` and `lot` in more than that count's own difference.
@@ -92,12 +96,14 @@ impl Executor<'_> {
         lot: Option<&LotCode>,
         count: Option<LastCount>,
     ) -> Option<LastCount> {
-        let mut record: LastCounts = self.transaction.get((self.depot, item)).unwrap_or_default();
+        let mut record = std::mem::take(self.transaction.edit::<LastCounts>((self.depot, item)));
         let replaced_count = record.counts.extract_if(.., |(other, _)| other.as_ref() == lot).next();
+        let previous_length = record.counts.len() + usize::from(replaced_count.is_some());
         record.counts.extend(count.map(|count| (lot.cloned(), count)));
-        if record.counts.len() > MAX_LAST_COUNTS {
-            let stock = self.get_stock(item);
-            let index = record.counts.iter().position(|(lot, _)| stock.get_lot_quantity(lot.as_ref()) == 0);
+        if record.counts.len() > MAX_LAST_COUNTS || !self.update_count_quota(previous_length, record.counts.len()) {
+            let index = self.transaction.inspect((self.depot, item), |stock: &Stock| {
+                record.counts.iter().position(|(lot, _)| stock.get_lot_quantity(lot.as_ref()) == 0)
+            });
             let (_, count) = record.counts.remove(index.unwrap_or(0));
             let counts = [Some(count), record.evicted_count.take()].into_iter().flatten();
             let bounds = counts.map(|it| (it.sequence, self.settings.correct_recorded_date(it.dates.1, it.epoch)));
@@ -107,8 +113,20 @@ impl Executor<'_> {
             record.evicted_count =
                 Some(LastCount::create_bound(CountOrigin::Evicted, sequence, date, self.settings.get_epoch()));
         }
-        self.transaction.put((self.depot, item), &record);
+        *self.transaction.edit((self.depot, item)) = record;
         replaced_count.map(|(_, count)| count)
+    }
+
+    /// Returns whether an item's number of counts may change from `previous_length` to `length`, and if so records that.
+    /// The first count of an item is free.
+    fn update_count_quota(&mut self, previous_length: usize, length: usize) -> bool {
+        if !self.has_version_5_rules() || length.max(1) == previous_length.max(1) {
+            return true;
+        }
+        let CountedLotCount(lot_count) = self.transaction.edit(self.depot);
+        let new_count = (*lot_count + length).saturating_sub(previous_length);
+        *lot_count = new_count.min(MAX_COUNTED_LOTS);
+        new_count <= MAX_COUNTED_LOTS
     }
 
     /// Earlier rule versions recorded neither a count's cut-off nor a reliable date, so it may be as late as the upgrade.

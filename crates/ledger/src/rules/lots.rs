@@ -20,16 +20,15 @@ impl Executor<'_> {
     pub fn record_emptied_lots(&mut self, item: ItemIndex, parcels: &[Parcel], stock: &Stock) {
         let lots = parcels.iter().filter_map(|parcel| parcel.lot.as_ref());
         for lot in lots.filter(|lot| stock.get_lot_quantity(Some(&lot.code)) == 0) {
-            let mut record: EmptiedLots = self.transaction.get((self.depot, item)).unwrap_or_default();
+            let date = self.get_ledger_date();
+            let record = self.transaction.edit::<EmptiedLots>((self.depot, item));
             record.lots.retain(|(other, _)| other.code != lot.code);
-            record.lots.push((lot.clone(), self.get_ledger_date()));
+            record.lots.push((lot.clone(), date));
             if record.lots.len() > MAX_EMPTIED_LOTS {
                 record.horizon = Some(record.lots.remove(0).1);
             }
-            self.transaction.put((self.depot, item), &record);
-            if let Some(RetractedLots(mut codes)) = self.transaction.get((self.depot, item)) {
-                codes.retain(|code| *code != lot.code);
-                self.transaction.put((self.depot, item), &RetractedLots(codes));
+            if self.transaction.inspect((self.depot, item), |RetractedLots(codes)| codes.contains(&lot.code)) {
+                self.transaction.edit::<RetractedLots>((self.depot, item)).0.retain(|code| *code != lot.code);
             }
         }
     }

@@ -211,6 +211,11 @@ impl<'a> Executor<'a> {
         })
     }
 
+    /// Returns the work of all accesses to records so far.
+    pub fn count_work_units(&self) -> u64 {
+        self.transaction.work_units() + self.card_hashes.work_units()
+    }
+
     pub fn commit_state(mut self) -> State {
         if self.globals != self.parent.globals {
             self.transaction.put((), &self.globals);

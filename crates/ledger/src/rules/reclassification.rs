@@ -5,7 +5,7 @@ use super::{Executor, stock::Cause};
 use crate::{
     Date, ItemIndex, LotCode, MovementKind, OccurredOn, Rejection,
     fields::{Answers, Facts},
-    state::{CountEffects, CountOrigin, Goods, LastCount, Parcel, WaybillFacts},
+    state::{CountEffects, CountOrigin, Goods, LastCount, Parcel, Stock, WaybillFacts},
 };
 
 /// The time of an entry's movements.
@@ -160,8 +160,8 @@ impl Executor<'_> {
         let id = (self.depot, sequence);
         sequence < count.end_sequence
             || count.counted_ranges.iter().any(|range| range.contains(&sequence))
-            || self.transaction.get::<CountEffects>(id).is_some_and(|it| it.counted_goods.contains(goods))
-            || self.transaction.get::<WaybillFacts>(id).is_some_and(|it| it.counted_goods.contains(goods))
+            || self.transaction.inspect(id, |it: &CountEffects| it.counted_goods.contains(goods))
+            || self.transaction.inspect(id, |it: &WaybillFacts| it.counted_goods.contains(goods))
     }
 
     /// Records the movement of `parcel` and the adjustment that cancels it. `sign` is 1 for an increase, or -1.
@@ -175,7 +175,11 @@ impl Executor<'_> {
         if self.document.timing.target_sequence.is_some() && cause.kind != MovementKind::CountAdjustment {
             self.record_retracted_entry(item, lot);
         }
-        self.record_emptied_lots(item, std::slice::from_ref(parcel), &self.get_stock(item));
+        if lot.is_some()
+            && self.transaction.inspect((self.depot, item), |stock: &Stock| stock.get_lot_quantity(lot) == 0)
+        {
+            self.record_emptied_lots(item, std::slice::from_ref(parcel), &Stock::default());
+        }
         let goods = (item, lot.cloned());
         if !self.document.effects.counted_goods.contains(&goods) {
             self.document.effects.counted_goods.push(goods);

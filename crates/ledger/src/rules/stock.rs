@@ -282,7 +282,7 @@ impl Executor<'_> {
 
     fn check_usable_on(&self, item: ItemIndex, parcel: &Parcel, date: Date) -> Result<(), Rejection> {
         let Some(Lot { code, expires_on }) = &parcel.lot else { return Ok(()) };
-        if self.transaction.get::<RecalledLots>(item).is_some_and(|lots| lots.0.contains(code)) {
+        if self.transaction.inspect(item, |RecalledLots(codes)| codes.contains(code)) {
             return Err(Rejection::RecalledLot(code.clone()));
         }
         if *expires_on < date {

@@ -218,3 +218,7 @@ pub(crate) struct BootEntries {
 /// Identified by a depot and an item. The emptied lots whose last goods left by the reversal of a receipt or a count.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RetractedLots(pub Vec<LotCode>);
+
+/// The number of lots that rule version 5 has added to the [`LastCounts`] of the depot with this identifier.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CountedLotCount(pub usize);

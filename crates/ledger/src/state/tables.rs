@@ -126,4 +126,6 @@ define_tables! {
     RegisterRequirement: (),
     DepotPresence: NodeIndex,
     RetractedLots: (NodeIndex, ItemIndex),
+    WorkDebt,
+    CountedLotCount: NodeIndex,
 }

@@ -52,4 +52,5 @@ mod valley;
 mod versions;
 mod waves;
 mod withdrawn_cards;
+mod work_shares;
 mod workload;

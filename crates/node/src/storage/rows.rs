@@ -1,5 +1,9 @@
 //! The values in the database's `data` columns. SQLite has no checksums of its own, so each value carries one.
 
+use std::io::Read;
+
+use flate2::Compression;
+use flate2::bufread::{DeflateDecoder, DeflateEncoder};
 use rusqlite::{Connection, OptionalExtension, Params};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -91,6 +95,10 @@ pub(crate) struct BlockEffects {
 
 /// Precedes [`BlockEffects`]. Neither a salt nor a block starts with it.
 const EFFECTS_MARKER: u8 = 0xfe;
+/// Follows the hash of the effects and an empty list of rejections, in a row whose other fields are compressed.
+const COMPRESSION_MARKER: [u8; 2] = [0, 0xfd];
+/// Larger rows are compressed, because entries that repeat take almost no airtime and could otherwise fill the disk.
+const MAX_UNCOMPRESSED_BYTES: usize = 4096;
 /// The variable with the last height that a format before version 6 stored.
 pub(super) const HEIGHT_WITHOUT_MOVEMENTS: &str = "height_without_movements";
 
@@ -108,8 +116,8 @@ impl StoredBlock {
     }
 
     pub(super) fn encode_row(commit: &Commit) -> Vec<u8> {
-        let rejections: Vec<_> =
-            commit.outcomes.iter().enumerate().filter(|(_, outcome)| **outcome != Outcome::Applied).collect();
+        let outcomes = commit.outcomes.iter().cloned().enumerate();
+        let rejections = outcomes.filter(|(_, outcome)| !outcome.is_applied()).collect();
         let effects = (!commit.movements.is_empty()).then(|| {
             let batches = commit.block.block.batches.iter();
             let first_indexes =
@@ -117,49 +125,74 @@ impl StoredBlock {
             let first_sequences = first_indexes.map(|index| commit.sequences[index]).collect();
             BlockEffects { date: commit.date, first_sequences, movements: commit.movements.clone() }
         });
-        Self::encode_fields(&commit.block, commit.header.effects_hash, commit.salt, effects.as_ref(), &rejections)
+        let (block, effects_hash) = (commit.block.clone(), commit.header.effects_hash);
+        Self { block, effects_hash, salt: commit.salt, effects, rejections }.into_row()
     }
 
-    pub(super) fn to_row(&self) -> Vec<u8> {
-        Self::encode_fields(&self.block, self.effects_hash, self.salt, self.effects.as_ref(), &self.rejections)
-    }
-
-    fn encode_fields(
-        block: &CertifiedBlock,
-        effects_hash: Digest,
-        salt: Option<BlockSalt>,
-        effects: Option<&BlockEffects>,
-        rejections: &[(usize, impl Serialize)],
-    ) -> Vec<u8> {
-        let mut bytes = postcard::to_stdvec(&(effects_hash, rejections)).expect("outcomes are serializable");
-        if let Some(effects) = effects {
-            bytes = postcard::to_extend(&(EFFECTS_MARKER, effects), bytes).expect("movements are serializable");
+    pub(super) fn into_row(mut self) -> Vec<u8> {
+        let mut bytes = self.encode_fields();
+        if bytes.len() > MAX_UNCOMPRESSED_BYTES {
+            self.convert_indexes(|previous_index, index| index.wrapping_sub(std::mem::replace(previous_index, index)));
+            bytes = COMPRESSION_MARKER.to_vec();
+            let fields = self.encode_fields();
+            DeflateEncoder::new(&fields[..], Compression::default())
+                .read_to_end(&mut bytes)
+                .expect("memory has no I/O error");
         }
-        bytes.extend(BlockSalt::encode_prefix(salt));
-        bytes.extend(block.to_bytes());
-        append_checksum(&block.block.height.to_le_bytes(), bytes)
+        append_checksum(&self.block.block.height.to_le_bytes(), [&self.effects_hash, &bytes[..]].concat())
     }
 
     pub(super) fn decode_row(height: u64, data: &[u8]) -> Result<Self, StorageFault> {
+        let decode_bytes = |bytes: &[u8]| {
+            let (&effects_hash, bytes) = bytes.split_first_chunk()?;
+            let Some(compressed_bytes) = bytes.strip_prefix(&COMPRESSION_MARKER) else {
+                return Self::decode_fields(effects_hash, bytes);
+            };
+            let mut bytes = Vec::new();
+            DeflateDecoder::new(compressed_bytes).read_to_end(&mut bytes).ok()?;
+            let mut stored = Self::decode_fields(effects_hash, &bytes)?;
+            stored.convert_indexes(|previous_index, difference| {
+                *previous_index = previous_index.wrapping_add(difference);
+                *previous_index
+            });
+            Some(stored)
+        };
         strip_checksum(&height.to_le_bytes(), data)
-            .and_then(|bytes| {
-                let ((effects_hash, rejections), block_bytes) = postcard::take_from_bytes(bytes).ok()?;
-                let (effects, block_bytes) = match block_bytes {
-                    [EFFECTS_MARKER, rest @ ..] => {
-                        postcard::take_from_bytes(rest).map(|(it, rest)| (Some(it), rest)).ok()?
-                    }
-                    _ => (None, block_bytes),
-                };
-                let (salt, block_bytes) = BlockSalt::split_prefix(block_bytes);
-                Some(Self {
-                    block: CertifiedBlock::from_bytes(block_bytes).ok()?,
-                    effects_hash,
-                    salt,
-                    effects,
-                    rejections,
-                })
-            })
+            .and_then(decode_bytes)
             .ok_or_else(|| StorageFault::Corrupt(format!("block {height} fails its checksum")))
+    }
+
+    /// Replaces the entry indexes of the rejections, and those of the movements, with the results of `convert`, which
+    /// keeps the previous index in its first argument. A compressed row has their differences, since those repeat.
+    fn convert_indexes(&mut self, convert: impl Fn(&mut usize, usize) -> usize) {
+        let mut previous_indexes = (0, 0);
+        for (index, _) in &mut self.rejections {
+            *index = convert(&mut previous_indexes.0, *index);
+        }
+        for movement in self.effects.iter_mut().flat_map(|effects| &mut effects.movements) {
+            movement.entry_index = convert(&mut previous_indexes.1, movement.entry_index);
+        }
+    }
+
+    /// Encodes all but `effects_hash`.
+    fn encode_fields(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(&self.rejections).expect("outcomes are serializable");
+        if let Some(effects) = &self.effects {
+            bytes = postcard::to_extend(&(EFFECTS_MARKER, effects), bytes).expect("movements are serializable");
+        }
+        bytes.extend(BlockSalt::encode_prefix(self.salt));
+        bytes.extend(self.block.to_bytes());
+        bytes
+    }
+
+    fn decode_fields(effects_hash: Digest, bytes: &[u8]) -> Option<Self> {
+        let (rejections, block_bytes) = postcard::take_from_bytes(bytes).ok()?;
+        let (effects, block_bytes) = match block_bytes {
+            [EFFECTS_MARKER, rest @ ..] => postcard::take_from_bytes(rest).map(|(it, rest)| (Some(it), rest)).ok()?,
+            _ => (None, block_bytes),
+        };
+        let (salt, block_bytes) = BlockSalt::split_prefix(block_bytes);
+        Some(Self { block: CertifiedBlock::from_bytes(block_bytes).ok()?, effects_hash, salt, effects, rejections })
     }
 }
 
@@ -209,4 +242,58 @@ fn compute_checksum(key: &[u8], bytes: &[u8]) -> [u8; 4] {
     hasher.update(key);
     hasher.update(bytes);
     hasher.finalize().to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use slotledger_crypto::{Aggregate, NodeSet, Signature};
+    use slotledger_ledger::{Batch, Block, Certificate, Entry, Line, MovementKind, Receive, Rejection};
+
+    use super::*;
+
+    /// Returns a block of equal entries, of which every second is rejected.
+    fn create_stored_block(entry_count: usize) -> StoredBlock {
+        let line = Line { item: 6, quantity: 1, lot: Some("LOT-0123456789ABCDEF".parse().unwrap()) };
+        let create_movement = |entry_index| Movement {
+            entry_index,
+            depot: 3,
+            item: line.item,
+            kind: MovementKind::Receive,
+            is_reversal: false,
+            quantity: 1,
+            lot: line.lot.clone(),
+            counterparty: None,
+        };
+        let movements = (0..entry_count).step_by(2).map(create_movement).collect();
+        let entries = vec![Entry::Receive(Receive { line, expires_on: None }).encode().unwrap(); entry_count];
+        let aggregate = Aggregate { signers: NodeSet::full(4), signature: Signature([1; _]) };
+        StoredBlock {
+            block: CertifiedBlock {
+                block: Block { height: 9, batches: vec![Batch { depot: 3, entries }] },
+                block_hash: [1; 32],
+                state_root: [2; 32],
+                certificate: Certificate { round: 1, aggregate, child_hash: None },
+            },
+            effects_hash: [3; 32],
+            salt: None,
+            effects: Some(BlockEffects { date: Date::default(), first_sequences: vec![5], movements }),
+            rejections: (1..entry_count)
+                .step_by(2)
+                .map(|it| (it, Outcome::Rejected(Rejection::StockOverflow)))
+                .collect(),
+        }
+    }
+
+    #[test]
+    fn row_of_repeated_entries_is_as_small_as_their_airtime_and_decodes_whole() {
+        for entry_count in [1, 4_000] {
+            let row = create_stored_block(entry_count).into_row();
+            assert!(row.len() < 300 + entry_count / 2, "{entry_count} entries take {} bytes", row.len());
+            let (actual, expected) = (StoredBlock::decode_row(9, &row).unwrap(), create_stored_block(entry_count));
+            assert_eq!(
+                (actual.encode_fields(), actual.effects_hash),
+                (expected.encode_fields(), expected.effects_hash)
+            );
+        }
+    }
 }

@@ -72,7 +72,7 @@ impl Transaction for SqlTransaction<'_> {
         let mut stored =
             StoredBlock::decode_row(height, &statement.query_row([height], |row| row.get::<_, Vec<u8>>(0))?)?;
         stored.block.certificate = *certificate;
-        self.execute_statement("UPDATE blocks SET data = ?2 WHERE height = ?1", (height, stored.to_row()))
+        self.execute_statement("UPDATE blocks SET data = ?2 WHERE height = ?1", (height, stored.into_row()))
     }
 
     fn insert_gap(&mut self, gap: &Gap) -> Result<(), StorageFault> {

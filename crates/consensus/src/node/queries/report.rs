@@ -1,6 +1,7 @@
 //! What this node tells the leader about itself.
 
 use slotledger_ledger::Ledger;
+use slotledger_link::LocalTime;
 
 use crate::catch_up::segment::build_segment;
 use crate::dissemination::erasure::OBJECT_HEADER_BYTES;
@@ -104,8 +105,7 @@ impl Node {
         // At a slow pace, a depot cannot afford to wait for as many rounds.
         let round_slots = (pace_slots + min_pace_slots) / 2;
         let has_passed = |time, round_count| self.count_slots_since(time).min(term_slots) >= round_count * round_slots;
-        let committed = self.chain.ledger();
-        let oldest_time = self.mempool.get_oldest_time(committed, committed);
+        let oldest_time = self.get_wait_start(self.chain.ledger());
         if progress.is_lagging() {
             let progress_time = self.health.commit_time().max(self.network_height.current_time());
             // After a restart, a node may have to wait for other laggards.
@@ -119,10 +119,22 @@ impl Node {
         }
         let Some(oldest_time) = oldest_time.filter(|&time| has_passed(time, 6)) else { return false };
         let expected_slots = pace_slots + self.grid.leadership.extension_slots();
-        let is_skipped = self.mempool.get_oldest_time(committed, self.get_latest_ledger()) == Some(oldest_time)
+        let is_skipped = self.get_wait_start(self.get_latest_ledger()) == Some(oldest_time)
             && oldest_time <= self.health.get_earlier_commit_time(2 + usize::from(pace_slots > min_pace_slots))
             && self.ballot().is_some();
         is_skipped || self.count_slots_since(oldest_time).min(term_slots) > 4 * expected_slots + 2 * min_pace_slots
+    }
+
+    /// Returns since when the oldest entry that `parent` lacks has waited for a leader. While this depot has a debt of
+    /// work, each commit repays some of it, and so counts as service (rule F3).
+    pub(in crate::node) fn get_wait_start(&self, parent: &Ledger) -> Option<LocalTime> {
+        let committed = self.chain.ledger();
+        let oldest_time = self.mempool.get_oldest_time(committed, parent)?;
+        Some(if committed.has_work_debt(self.signer.index) {
+            oldest_time.max(self.health.commit_time())
+        } else {
+            oldest_time
+        })
     }
 
     /// Returns the leader's pace, as far as this node's own view of the channel explains it.
@@ -154,7 +166,7 @@ impl Node {
     /// block (rule J1).
     pub(in crate::node) fn find_unscheduled_batch_parent(&self, is_open_window: bool) -> Option<&Ledger> {
         let (committed, latest) = (self.chain.ledger(), self.get_latest_ledger());
-        let oldest_time = self.mempool.get_oldest_time(committed, latest);
+        let oldest_time = self.get_wait_start(latest);
         // An entry is requested in one round and proposed in the next, however long the rounds are.
         let is_overdue = |time| {
             let is_skipped = self.count_rounds_since(time) > 1 || self.is_lagging() || self.has_missed_plans();
