@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use slotledger_crypto::NodeIndex;
-use slotledger_http_api::{AtHeight, Handover, HandoverQuery, Handovers, MAX_HANDOVER_QUERY_LENGTH};
+use slotledger_http_api::{AtHeight, Handover, HandoverCode, HandoverQuery, Handovers, MAX_HANDOVER_QUERY_LENGTH};
 use slotledger_replica::{JudgedEntry, Store, decide_handover};
 
 use super::entry_reply::describe_submission;
@@ -48,6 +48,9 @@ fn decide_by_sequence(
     reading: &ReadSnapshot,
 ) -> Result<Handover, StorageError> {
     let ledger = &*reading.ledger;
+    if sequence >= ledger.get_next_sequence(depot) {
+        return Ok(Handover::new(HandoverCode::Unchecked, format!("this node has no entry {sequence}")));
+    }
     for is_without_id in [false, true] {
         let filter = SubmissionFilter {
             is_without_id,

@@ -60,6 +60,15 @@ fn reads_before_recovery_are_refused_unless_marked_stale() {
 }
 
 #[test]
+fn verdict_on_an_entry_that_the_node_lacks_allows_nothing() {
+    let depot = create_depot_with_history();
+    let node = RunningNode::start(&depot.config);
+    let query = json!({"ids": ["absent"], "sequences": [u64::MAX]}).to_string();
+    let reply = node.send_request("POST", "/v1/handovers?allow_stale=true", AUDITOR, &query).json;
+    assert_eq!([&reply["by_id"], &reply["by_sequence"][0]["code"]], [&json!([null]), &json!("unchecked")]);
+}
+
+#[test]
 fn reads_reflect_the_stored_blocks() {
     let depot = create_depot_with_history();
     let node = RunningNode::start(&depot.config);
