@@ -302,7 +302,10 @@ impl Replica {
                 format!("occurred_on is {date}, and the offline counter books only {first_date} to {last_date}");
             return Err(Refusal::Contradiction(message).into());
         }
-        let request = EntryRequest { occurred_on: None, ..draft.request.clone() };
+        // The counter judges the goods as if they left after its queue, and the answers then order them against its counts.
+        let mut request = EntryRequest { occurred_on: None, ..draft.request.clone() };
+        let (is_counted, counted_sequences, uncounted_sequences) =
+            (request.is_counted.take(), request.counted_sequences.take(), request.uncounted_sequences.take());
         let preview = self.queue.get_offline_preview(view, store, date).map_err(AdmissionError::Store)?;
         let entry = (preview.prepare_entry(&request, context).map_err(|error| counts::convert_error(error, ledger))?)
             .map_err(|refusal| Refusal::from_offline_refusal(refusal, ledger.catalog()))?;
@@ -312,7 +315,6 @@ impl Replica {
             return Ok(entry);
         }
         // The goods may have left before that count.
-        let EntryRequest { is_counted, counted_sequences, uncounted_sequences, .. } = request;
         let request = EntryRequest {
             ignore_later_counts: false,
             is_counted,

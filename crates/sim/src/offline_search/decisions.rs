@@ -215,6 +215,30 @@ fn withdrawal_reverses_only_its_scan_after_lost_disks_backups_and_checkpoints() 
 }
 
 #[test]
+fn scan_that_is_marked_as_given_after_a_count_is_subtracted_once_whenever_its_goods_left() {
+    for is_counted in [true, false] {
+        let mut world = World::new(&create_genesis(), 0);
+        world.start_day(0);
+        world.drain_queues();
+        let (clock, (scan_id, _)) = (world.get_clock(), world.submit_request(0, create_issue(0, 50)).unwrap());
+        world.depots[0].review_state(false, clock);
+        let Depot { replica, view, .. } = &mut world.depots[0];
+        replica.open_offline_counter(view, clock).unwrap();
+        let quantity = OPENING_STOCK - 7 - if is_counted { 50 } else { 0 };
+        let count = json!({"kind": "count", "item": "rice", "quantity": quantity, "has_unbooked_documents": false});
+        let mut issue = create_issue(0, 50);
+        (issue["is_offline"], issue["replaces_id"]) = (json!(true), json!(scan_id));
+        issue["occurred_on"] = json!(world.get_ledger().date());
+        for mut request in [count, issue] {
+            request["is_counted"] = json!(is_counted);
+            world.submit_request(0, request).unwrap();
+        }
+        world.drain_queues();
+        assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK - 7 - 50, "is_counted: {is_counted}");
+    }
+}
+
+#[test]
 fn row_that_the_ledger_would_reject_does_not_withdraw_its_scan() {
     let mut world = World::new(&create_genesis(), 0);
     world.start_day(0);
