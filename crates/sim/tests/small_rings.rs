@@ -10,7 +10,7 @@ use slotledger_core_api::{Options, State};
 use slotledger_ledger::{Beneficiary, Entry, Issue, Line};
 use slotledger_scenario::*;
 use slotledger_sim::officers::{Change, Officers};
-use slotledger_sim::{Settings, Simulation};
+use slotledger_sim::{RecordFault, Settings, Simulation};
 
 const DEADLINE_S: i64 = 45;
 
@@ -213,6 +213,26 @@ fn wiped_founders_catch_up_from_the_depots_of_a_wave() {
         assert!(ring.wait_until(400, |ring| (0..7).all(|node| ring.is_ready(node))), "seed {seed}");
         ring.assert_commit(6, &format!("seed {seed}"));
     }
+}
+
+/// The setting is valid again on an empty disk, and the founders are a quorum of the genesis.
+#[test]
+fn leftover_resume_height_does_not_let_wiped_founders_fork_a_grown_ledger() {
+    let added_nodes = Vec::from_iter(4..13);
+    let faults = vec![
+        create_fault(FaultKind::Crash, &added_nodes, 0, 40),
+        create_fault(FaultKind::Crash, &added_nodes, 200, 320),
+        create_fault(FaultKind::Wipe, &[0, 1, 2, 3], 200, 205),
+    ];
+    let scenario = create_idle_scenario(13, faults);
+    let mut ring = Ring::start(&scenario, 9, &[(20, Change::AddDepots(9))], 1);
+    (0..4).for_each(|node| ring.simulation.set_record_fault(node, RecordFault::Missing));
+    ring.play_until(201);
+    ring.simulation.set_options(Options { resume_height: Some(0), ..Options::default() });
+    ring.play_until(319);
+    ring.simulation.set_options(Options::default());
+    let are_all_ready = ring.wait_until(400, |ring| (0..13).all(|node| ring.is_ready(node)));
+    assert_eq!((ring.simulation.finish().violation, are_all_ready), (None, true));
 }
 
 /// In the ring of the genesis, the four founders would fill every owner window.

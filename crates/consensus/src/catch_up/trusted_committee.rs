@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use slotledger_core_api::{BlockStore, Options, TrustedCommittee};
+use slotledger_core_api::{BlockStore, TrustedCommittee};
 use slotledger_crypto::Digest;
 use slotledger_ledger::{CommitProof, Committee, Ledger};
 
@@ -15,10 +15,9 @@ pub struct CommitteeTrust {
 }
 
 impl CommitteeTrust {
-    /// Searches the stored history up to `ledger` for `trusted`. An operator who states a `resume_height` may have
-    /// given up the blocks that led to that committee.
-    pub fn new(trusted: Option<&TrustedCommittee>, ledger: &Ledger, store: &dyn BlockStore, options: &Options) -> Self {
-        let awaited_hash = trusted.filter(|_| options.resume_height.is_none()).map(|trusted| trusted.history_hash);
+    /// Searches the stored history up to `ledger` for `trusted`. An operator who gives up blocks deletes that committee.
+    pub fn new(trusted: Option<&TrustedCommittee>, ledger: &Ledger, store: &dyn BlockStore) -> Self {
+        let awaited_hash = trusted.map(|trusted| trusted.history_hash);
         let mut trust = Self { awaited_hash, is_installed: false };
         trust.record_committee(ledger.committee());
         let get_next_proof = |height| store.get_committee_change(height).map(|change| change.proof);

@@ -171,8 +171,7 @@ impl Node {
         let timing = Timing::new(radio, link.ring_size());
         let queue = PendingQueue::new(index, &ledger, setup.pending_entries, setup.is_last_sender);
         let state_sync = StateSync::new(Downloader::resume(&setup.download, &ledger, scheme.clone(), options, now_us));
-        let mut committee_trust =
-            CommitteeTrust::new(setup.trusted_committee.as_ref(), &ledger, &*setup.block_store, &options);
+        let mut committee_trust = CommitteeTrust::new(setup.trusted_committee.as_ref(), &ledger, &*setup.block_store);
         let mut chain = Chain::new(ledger, setup.block_store, options)?;
         if let Some((block, attestation)) = block.zip(attestation) {
             let candidate = Candidate::execute(chain.ledger(), block)
