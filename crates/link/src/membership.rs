@@ -6,8 +6,8 @@ use slotledger_ledger::Committee;
 use crate::time::{SECOND_US, SLOT_US};
 
 const MIN_RECENT_US: i64 = 3 * SECOND_US;
-/// In a ring of any size, the symbols of this many relays seldom suffice to decode a plan.
-const MIN_GATEWAY_LIMIT: usize = 6;
+/// In a ring of any size, a node that hears this many members has too few of the leader's relays among them.
+const MIN_GATEWAY_LIMIT: usize = 12;
 /// A ring is *sparse* if it has this many times as many slots as depots with the link key.
 const SPARSE_RING_FACTOR: usize = 4;
 /// The members of a sparse ring together send one further beacon in this many slots.

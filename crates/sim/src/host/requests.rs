@@ -87,9 +87,12 @@ impl Host {
     ) -> Result<SubmissionNumber, Refusal> {
         let (id, entry) = (row_index.to_string(), world.entries[row_index].clone());
         match self.submit_entry(world, id.clone(), entry.clone(), first_tried_height, None) {
-            Err(Refusal::Date(DateRefusal::Question(_))) => {
+            Err(Refusal::Date(DateRefusal::Question(question))) => {
                 let date = world.genesis_ledger.date().add_days((world.now_us / (86_400 * SECOND_US)) as _);
-                self.submit_entry(world, id, entry, first_tried_height, date.to_string().parse().ok())
+                let mut values = question.answers.iter().filter_map(|it| it.fields.get("current_date")?.as_str());
+                let answer = values.find(|value| value.starts_with(&date.to_string()));
+                let answer = answer.map(|value| value.parse().expect("the node offers valid answers"));
+                self.submit_entry(world, id, entry, first_tried_height, answer)
             }
             result => result,
         }
