@@ -100,6 +100,8 @@ impl Node {
             && self.network_height.confirmed_height() <= self.chain.height() + max_lag_blocks
             && self.mempool.recovery().may_lead(self.chain.ledger())
             && self.hears_enough_members(slot)
+            // Its gateway reaches more members, and two remote candidates would not even hear each other.
+            && !self.link.follows_sources()
     }
 
     /// Returns whether this node has heard a third of the members, or most owners since it has joined its grid.
