@@ -21,7 +21,7 @@ leader then stalled commits for up to 227 s.
 **Undone too.** Members of a sparse ring sent a beacon in every second owner window, instead of every tenth, while they heard another grid. Of those 12 single restarts, four instead of five
 took over a minute, and the longest still 284 s.
 
-**Tests.** `*four_members_of_*` in `crates/sim/tests/rejoin.rs`; those of 300 depots, of one member and of the deaf leader are expected failures.
+**Tests.** `*four_members_of_*` in `crates/sim/tests/rejoin.rs`.
 
 ## Elections drew from the whole ring
 
@@ -37,4 +37,13 @@ neither heard the other for the whole trial of 27 s. A leader stopped only after
 Unanswered polls of a trial now count too. With the same limit for all, both candidates stopped together, and the restart took 68 s. The limit now depends
 on the node's index, and it takes 46 s.
 
-**Open.** With a deaf leader, one of 12 seeds now stalls for 45 s. The successor's clock had drifted 1.5 ms from the others' while it led, and it moved to their grid only 30 s later.
+With a deaf leader, one of 12 seeds now stalls for 45 s. The successor's clock had drifted 1.5 ms from the others' while it led, and it moved to their grid only 30 s later.
+
+## The clocks drifted apart
+
+Both remaining delays came from the clock. After the suspension, each tracker kept the 146 departed depots' samples for 180 s, and allowed each sender three.
+The stale samples outvoted the members, whose lines ran free and split into several grids when those samples expired. A member's own slots also give only one sample in 15 s.
+
+Rule T13 drops those samples, and lets the members send two beacons a second in the empty slots. Four of 150 now restart one node in 5 to 10 s (12 seeds),
+and a deaf leader stalls commits for 8 to 29 s (20 seeds). The beacons alone left restarts of 55 to 75 s and stalls of 51 to 85 s in one to three of 20 seeds.
+They use about 3% of the channel, in windows that were empty.
