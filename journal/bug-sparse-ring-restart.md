@@ -45,5 +45,5 @@ Both remaining delays came from the clock. After the suspension, each tracker ke
 The stale samples outvoted the members, whose lines ran free and split into several grids when those samples expired. A member's own slots also give only one sample in 15 s.
 
 Rule T13 drops those samples, and lets the members send two beacons a second in the empty slots. Four of 150 now restart one node in 5 to 10 s (12 seeds),
-and a deaf leader stalls commits for 8 to 29 s (20 seeds). The beacons alone left restarts of 55 to 75 s and stalls of 51 to 85 s in one to three of 20 seeds.
+and a deaf leader stalls commits for 8 to 29 s (20 seeds). The beacons alone left restarts of 55 to 75 s and stalls of 51 to 85 s in a few seeds.
 They use about 3% of the channel, in windows that were empty.

@@ -105,12 +105,17 @@ impl Attack {
             let Self { scenario, record } = Self::play(faults.clone(), max_latency_s, seed);
             Figures::compute(&scenario, &record, &Selection::default()).latency_s.max
         };
+        // Any change of the protocol moves the misses.
+        if strategy == Strategy::Flood {
+            for latency_s in (1..=40).map(measure_latency_s) {
+                assert!(
+                    latency_s <= MAX_LATENCY_S,
+                    "known bug: a flood delays entries by over three minutes: {latency_s} s"
+                );
+            }
+        }
         let mut latencies_s = Vec::from_iter((1..=seed_count).map(measure_latency_s));
         latencies_s.sort_by(f64::total_cmp);
-        if strategy == Strategy::Flood {
-            let is_bounded = latencies_s.iter().all(|&latency_s| latency_s <= MAX_LATENCY_S);
-            assert!(is_bounded, "known bug: a flood delays entries by over three minutes: {latencies_s:?}");
-        }
         if strategy == Strategy::JamBids {
             let is_bounded =
                 latencies_s[5] <= JAMMED_BIDS_MEDIAN_LATENCY_S && latencies_s[9] <= JAMMED_BIDS_MAX_LATENCY_S;

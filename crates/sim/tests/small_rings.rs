@@ -109,6 +109,30 @@ fn depot_behind_one_gateway_commits_within_the_deadline() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a depot three hops away never commits")]
+fn depot_three_hops_away_commits() {
+    let scenario = create_idle_scenario(13, Vec::new());
+    let mut ring = Ring::start(&scenario, 0, &[], 1);
+    (10..13).for_each(|node| ring.hide_node(node, node - 1..node));
+    ring.assert_ready_within(200, 11, "two hops");
+    ring.assert_ready_within(200, 12, "known bug: a depot three hops away never commits");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a depot with just too many links for a backbone is late")]
+fn depot_with_14_of_59_links_commits_within_the_deadline() {
+    let mut scenario = Scenario { coordinators: vec![20, 21, 22], ..create_idle_scenario(60, Vec::new()) };
+    scenario.medium.loss = 0.25;
+    for seed in 0..8 {
+        let mut ring = Ring::start(&scenario, 0, &[], seed);
+        ring.hide_node(59, 1..15);
+        ring.play_until(150);
+        (0..10)
+            .for_each(|_| ring.assert_commit(59, "known bug: a depot with just too many links for a backbone is late"));
+    }
+}
+
+#[test]
 fn depot_behind_one_gateway_counts_the_voters_that_it_cannot_hear() {
     let scenario = create_idle_scenario(10, Vec::new());
     let mut ring = Ring::start(&scenario, 0, &[], 1);
