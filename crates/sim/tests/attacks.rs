@@ -90,7 +90,6 @@ impl Attack {
             Strategy::FalseLinks | Strategy::FalseGateways | Strategy::FalseBackbone => MILD_MAX_LATENCY_S,
             Strategy::FalseNeighbors | Strategy::FalseSurvey => MILD_MAX_LATENCY_S,
             Strategy::ChainTrials | Strategy::DenseBursts => MILD_MAX_LATENCY_S,
-            Strategy::Flood => KNOWN_BUG_MAX_LATENCY_S,
             _ => MAX_LATENCY_S,
         };
         let faults = create_strategy_faults(strategy);
@@ -105,15 +104,6 @@ impl Attack {
             let Self { scenario, record } = Self::play(faults.clone(), max_latency_s, seed);
             Figures::compute(&scenario, &record, &Selection::default()).latency_s.max
         };
-        // Any change of the protocol moves the misses.
-        if strategy == Strategy::Flood {
-            for latency_s in (1..=40).map(measure_latency_s) {
-                assert!(
-                    latency_s <= MAX_LATENCY_S,
-                    "known bug: a flood delays entries by over three minutes: {latency_s} s"
-                );
-            }
-        }
         let mut latencies_s = Vec::from_iter((1..=seed_count).map(measure_latency_s));
         latencies_s.sort_by(f64::total_cmp);
         if strategy == Strategy::JamBids {
@@ -163,7 +153,6 @@ define_tests! {
     survives_replay: Replay,
     survives_eclipse: Eclipse,
     survives_covert: Covert,
-    #[should_panic(expected = "known bug: a flood delays entries by over three minutes")]
     survives_flood: Flood,
     survives_conceal: Conceal,
     survives_split: Split,

@@ -34,7 +34,7 @@ fn small_rings_with_dead_links_and_waves_recover_in_time_even_if_they_fall_idle(
     check_seeds(Size::Rings, 0..100);
 }
 
-/// A few seeds in a thousand still miss a deadline; see `journal/bug-liveness-of-small-and-idle-rings.md`.
+/// Up to one seed in a hundred still misses a deadline; see `journal/bug-liveness-of-small-and-idle-rings.md`.
 #[test]
 #[should_panic(expected = "known bug: late entries behind dead links")]
 fn small_rings_recover_in_time_on_every_seed() {
