@@ -13,6 +13,8 @@ Found by models acting as testers, on real nodes of 0.4.0.
 
 Sorting by date is not enough with lots. A depot may use its long-lived lot early and run short later, while another depot's short-lived lot expires unused.
 `find_goods` therefore looks for a chain of exchanges, which is an augmenting path. It costs a scan of all assignments for each such need.
+Serving day by day also spread each surplus over many receivers, which a browser test showed. `merge_loads` deals interchangeable goods again, so an item without lots or
+requests needs fewer transfers than there are depots.
 
 `crates/node/src/resupply/tests.rs` follows the plans of 8,000 random valleys unit by unit, and compares the unmet needs with those of one pooled store.
 `crates/node/src/tests/resupply.rs` has the testers' cases.

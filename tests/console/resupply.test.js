@@ -4,7 +4,7 @@ import { it } from "node:test";
 import { assertVerdict, clickButton, locateRow, submitDialog, waitForText } from "./browser.js";
 import { startFixture } from "./fixture.js";
 
-const { cluster, describeOnDevices } = await startFixture();
+const { cluster, devices, describeOnDevices } = await startFixture();
 await cluster.commitOperation("set-household", "1", "9", "--home-depot", "0");
 await cluster.commitOperation("set-household", "2", "9", "--home-depot", "1");
 
@@ -25,8 +25,11 @@ describeOnDevices("resupply", 1, ({ depot, node, openAs }) => {
     await cluster.getNode(sender).commitEntry({ kind: "transfer", item: "rice", quantity: 750, counterparty: depot });
     await waitForText(row, /200 kg 750 kg 950 kg 50 kg uncollected Enough/);
   });
+});
 
-  it("sends the suggested lot to a depot whose own lot is on hold", async (test) => {
+// One after the other, because two shortages of the same dates would share each lot.
+for (const { depot, node, openAs } of devices) {
+  it(`sends the suggested lot from depot ${depot} to a depot whose own lot is on hold`, async (test) => {
     const [receiver, lot] = [cluster.getNode(depot + 2), `L${depot}`];
     const goods = { item: "amoxicillin", expires_on: `209${depot}-01-01` };
     await receiver.commitEntry({ kind: "receive", ...goods, lot: "BAD", quantity: 1000 });
@@ -39,4 +42,4 @@ describeOnDevices("resupply", 1, ({ depot, node, openAs }) => {
     const verdict = page.locator(".card.go");
     await waitForText(verdict, new RegExp(`Transfer to Depot [23] 30 dose amoxicillin \\(lot ${lot}\\)`));
   });
-});
+}

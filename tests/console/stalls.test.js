@@ -60,7 +60,7 @@ it("books a ticked truck once if its confirmation as now is still pending", asyn
   await submitDialog(clerkPage);
   await waitForPendingEntries(1);
 
-  await tickCheckbox(page, `Waybill 2-${sequence} `);
+  await tickCheckbox(page, "Waiting entry: ");
   await reviewSheet(page, { kerosene: String(trueStock) });
   await submitDialog(page);
   endStall();

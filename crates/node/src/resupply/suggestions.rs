@@ -76,6 +76,7 @@ pub(super) fn suggest_transfers(
         let shortage = shortages.get_mut(&need.receiver).expect("each receiver has a Shortage");
         allocation.meet_need(need, shortage);
     }
+    allocation.merge_loads();
     allocation.list_transfers(item)
 }
 
@@ -167,6 +168,36 @@ impl Allocation {
             last_date = expires_on;
         }
         Some((source_index, exchanged_indexes))
+    }
+
+    /// Serving day by day spreads each source over many receivers. This deals interchangeable goods again, one receiver
+    /// after another, and changes neither what a source gives nor which needs are met.
+    fn merge_loads(&mut self) {
+        let is_load = |it: &mut Assignment| !it.is_requested && self.sources[it.source_index].depot != it.receiver;
+        let mut loads = Vec::from_iter(self.assignments.extract_if(.., is_load));
+        let Some(last_date) = loads.iter().map(|load| load.date).max() else { return };
+        let get_last_use = |load: &Assignment| self.sources[load.source_index].expires_on.min(last_date);
+        loads.sort_by_key(|load| (get_last_use(load), load.receiver, load.date));
+        for group in loads.chunk_by(|left, right| get_last_use(left) == get_last_use(right)) {
+            let mut supplies = BTreeMap::<_, u64>::new();
+            for load in group {
+                let key = (self.sources[load.source_index].expires_on, load.source_index);
+                *supplies.entry(key).or_default() += load.quantity;
+            }
+            for load in group {
+                let mut missing_quantity = load.quantity;
+                while missing_quantity > 0 {
+                    let mut supply = supplies.first_entry().expect("the supplies sum to the loads");
+                    let ((_, source_index), quantity) = (*supply.key(), missing_quantity.min(*supply.get()));
+                    self.assignments.push(Assignment { source_index, quantity, ..*load });
+                    missing_quantity -= quantity;
+                    *supply.get_mut() -= quantity;
+                    if *supply.get() == 0 {
+                        supply.remove();
+                    }
+                }
+            }
+        }
     }
 
     /// Returns one transfer for each source and receiver, by date.

@@ -100,11 +100,13 @@ fn followed_plan_ends_each_shortage_that_the_valley_can_cover_earliest_first_and
         };
         let (old_days, old_shortages) =
             (list_unmet_days(&stores), Vec::from_iter(stores.iter().map(Store::compute_shortage)));
-        let sent_quantity: u64 = follow_plan(&mut stores).iter().map(|transfer| transfer.quantity).sum();
+        let transfers = follow_plan(&mut stores);
+        let sent_quantity: u64 = transfers.iter().map(|transfer| transfer.quantity).sum();
         let days = list_unmet_days(&stores);
         assert_eq!(days.len(), pool.serve_needs().len(), "seed {seed}");
         assert!(stores.iter().zip(old_shortages).all(|(store, old)| store.compute_shortage() <= old), "seed {seed}");
         if !has_lots {
+            assert!(transfers.len() < stores.len(), "seed {seed}: {transfers:?}");
             assert_eq!(days, old_days[sent_quantity as usize..], "seed {seed}");
         }
         assert_eq!(follow_plan(&mut stores), [], "seed {seed}");
