@@ -140,7 +140,8 @@ impl Ledger {
     }
 
     /// As [`Ledger::list_collections`], for what persons who have joined the household of `card` had collected before, on
-    /// other cards. Each collection comes with the present card of the household that made it.
+    /// other cards. Each collection comes with the present card of the household that made it. It omits the items of which
+    /// `card` has no allowance left.
     pub fn list_brought_collections(&self, card: Card) -> Vec<(Card, ItemIndex, Collection)> {
         let executor = self.create_executor();
         let usages = executor.find_first_card(card).map(|(first_card, _)| executor.list_brought_usages(first_card));
@@ -148,7 +149,12 @@ impl Ledger {
             let date = self.state.settings.correct_date(&usage);
             (executor.get_card(card), usage.item, Collection { date, ..usage.collection })
         };
-        usages.into_iter().flatten().map(describe_usage).collect()
+        let household = executor.find_first_card(card).map(|(_, household)| household);
+        let is_left = |(_, usage): &(CardNumber, Usage)| {
+            let allowance = household.as_ref().and_then(|household| executor.get_allowance(household, usage.item));
+            allowance.is_none_or(|allowance| allowance.get_remaining() > 0)
+        };
+        usages.into_iter().flatten().filter(is_left).map(describe_usage).collect()
     }
 
     /// Returns the status and the allowances of `card`.
