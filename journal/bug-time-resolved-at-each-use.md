@@ -19,4 +19,4 @@
 
 **Options that were dropped.** Refusing every movement before the start date would keep depots from stocking up. An import states a height at its first try too, so a request with `previous_id` is never taken for a retry.
 
-**Cost.** More questions for retries, and for a count without a sheet behind a waiting issue. The client library forgets a first try that got a question or 429, so the commands meet no new one there.
+**Cost.** More questions for retries, and for a count without a sheet behind a waiting issue. The client library forgets a first try that got a question, so the commands meet no new one there.

@@ -45,9 +45,7 @@ impl Client {
                 post_entry(self.history.record_try(id)?.or(Some(height)))
             }
             // The node recorded nothing, so the time of the entry is that of the next try.
-            Err(error @ (ClientError::Question(_) | ClientError::Refused { status: 429, .. }))
-                if recorded_height.is_none() =>
-            {
+            Err(error @ ClientError::Question(_)) if recorded_height.is_none() => {
                 self.history.forget_try(id).and(Err(error))
             }
             result => result,

@@ -276,7 +276,15 @@ impl<'a> Simulation<'a> {
 
     /// Submits `entry`, which is not in the workload, at `depot`. The record's checks do not expect it.
     pub fn submit_entry(&mut self, depot: NodeIndex, id: String, entry: EncodedEntry) -> Result<(), Refusal> {
-        self.hosts[usize::from(depot)].submit_entry(&mut self.world, id, entry, Some(0), None).map(drop)
+        let host = &mut self.hosts[usize::from(depot)];
+        let mut submit = |first_tried_height| {
+            host.submit_entry(&mut self.world, id.clone(), entry.clone(), first_tried_height, None)
+        };
+        // A height makes it a retry, which a node may ask about the counts and movements since.
+        match submit(None) {
+            Err(Refusal::MayBeRetry(_)) => submit(Some(0)).map(drop),
+            result => result.map(drop),
+        }
     }
 
     /// Plays the rest of the scenario.
