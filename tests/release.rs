@@ -324,10 +324,8 @@ fn refusal_names_its_cause_and_stages_nothing() {
     assert_eq!(valley.get_version(0, INSTALLED_PATH), OLD_VERSION);
 }
 
-#[test]
-fn signatures_count_only_while_their_keys_are_officers_also_at_a_node_that_is_cut_off() {
-    let mut valley = Valley::start();
-    valley.create_signed_release("usb", "99.0.0");
+/// Makes the third officer the only one, and returns the paths of all three keys.
+fn replace_officers(valley: &Valley) -> Vec<String> {
     let keys = Vec::from_iter(valley.cluster.manifest().officer_keys.iter().map(|path| path.display().to_string()));
     let script = format!(
         "slotledger admin propose set-officers 1 {} --output proposal.json
@@ -341,6 +339,33 @@ fn signatures_count_only_while_their_keys_are_officers_also_at_a_node_that_is_cu
     let mut command = valley.create_command(0, "sh");
     command.env("SLOTLEDGER_TOKEN", &valley.cluster.manifest().nodes[0].token);
     expect_success(command.args(["-ec", &script]).output().unwrap());
+    keys
+}
+
+#[test]
+#[should_panic(expected = "known bug: a stopped node accepts former officers")]
+fn node_that_missed_a_change_of_officers_refuses_their_release() {
+    let mut valley = Valley::start();
+    valley.create_signed_release("usb", "99.0.0");
+    valley.cluster.kill_node(3).unwrap();
+    replace_officers(&valley);
+    assert!(!valley.install_release(3, "usb").status.success(), "known bug: a stopped node accepts former officers");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a host accepts a withdrawn release")]
+fn host_that_has_not_seen_the_later_release_file_refuses_the_earlier_one() {
+    let valley = Valley::start();
+    ["withdrawn", "later"].into_iter().for_each(|name| valley.create_signed_release(name, "99.0.0"));
+    expect_success(valley.install_release(0, "later"));
+    assert!(!valley.install_release(1, "withdrawn").status.success(), "known bug: a host accepts a withdrawn release");
+}
+
+#[test]
+fn signatures_count_only_while_their_keys_are_officers_also_at_a_node_that_is_cut_off() {
+    let mut valley = Valley::start();
+    valley.create_signed_release("usb", "99.0.0");
+    let keys = replace_officers(&valley);
     (0..NODE_COUNT).for_each(|index| valley.cluster.kill_node(index).unwrap());
     valley.cluster.start_node(0).unwrap();
     valley.cluster.wait_until_listening(0).unwrap();
