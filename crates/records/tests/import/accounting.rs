@@ -349,3 +349,86 @@ fn a_supplier_that_fits_no_entry_is_asked_about() {
     assert_entries(&file, &["receive rice 5"]);
     assert_asked(&file, "the unused cells of column \"supplier\"");
 }
+
+#[test]
+fn the_lines_of_a_document_are_recognized_in_any_order() {
+    let create_file = |items: &[&str]| {
+        let rows = items.iter().map(|item| format!("G1,2027-02-09,receive,{item},40\n"));
+        format!("id,date,kind,item,qty\n{}", String::from_iter(rows))
+    };
+    let mut node = Node::with_file(&create_file(&["rice", "diesel"]));
+    node.assert_booked(&create_file(&["diesel", "rice"]), "--changed-rows skip", &[]);
+    node.assert_booked(&create_file(&["kerosene", "diesel", "rice"]), "", &["receive kerosene 40"]);
+    node.assert_booked(&create_file(&["rice", "kerosene", "diesel"]), "", &[]);
+    assert_eq!(
+        node.import_file(&create_file(&["diesel", "kerosene"]), "--changed-rows reverse").unwrap().steps.len(),
+        1
+    );
+    assert_eq!(["rice", "diesel", "kerosene"].map(|item| node.get_change(item)), [0, 40, 40]);
+}
+
+#[test]
+fn a_figure_that_leaves_a_corrected_stocktake_sheet_takes_its_earlier_versions_with_it() {
+    let mut node = Node::new();
+    node.type_entry(json!({"kind": "receive", "item": "rice", "quantity": 1}));
+    for [diesel, kerosene] in [["700", ""], ["7000", ""], ["", "7000"]] {
+        let file = format!(
+            "date,item,counted,after_sequence\n2027-02-10,diesel,{diesel},0\n2027-02-10,kerosene,{kerosene},0\n"
+        );
+        node.import_file(&file, &format!("{BOOKED} --source-by name --changed-rows reverse")).unwrap();
+        node.assert_booked(&file, "", &[]);
+    }
+    assert_eq!(["diesel", "kerosene"].map(|item| node.get_change(item)), [0, -13_000]);
+}
+
+#[test]
+fn a_count_whose_own_id_starts_like_a_stocktakes_is_reversed_when_its_item_is_corrected() {
+    let mut node = Node::new();
+    for item in ["diesel", "kerosene"] {
+        let file = format!("id,date,item,counted\nstocktake-1,2027-02-09,{item},7000\n");
+        node.import_file(&file, &format!("{BOOKED} --changed-rows reverse")).unwrap();
+    }
+    assert_eq!(["diesel", "kerosene"].map(|item| node.get_change(item)), [0, -13_000]);
+}
+
+#[test]
+fn a_reference_that_is_no_waybill_or_fits_no_entry_is_asked_about() {
+    let long_reference = "PO 1 ".repeat(10);
+    for file in [
+        "kind,item,qty,to,Reference\ntransfer,rice,5,1,Flood\ntransfer,rice,6,2,Flood\n".to_owned(),
+        format!("kind,item,qty,Reference\nreceive,rice,5,{long_reference}\nreceive,rice,6,\n"),
+    ] {
+        assert_eq!(format_entries(&file, &create_catalog_options()).len(), 2);
+        assert_asked(&file, "the unused cells of column \"Reference\"");
+    }
+}
+
+#[test]
+fn a_new_remark_is_asked_about_even_if_a_digit_adjoins_its_words() {
+    let create_file = |id, remark| format!("id,kind,item,qty,Remarks\n{id},receive,rice,4,{remark}\n");
+    let mut node = Node::new();
+    node.import_file(&create_file("a", "DN-17"), "--ignore-other-columns").unwrap();
+    node.import_file(&create_file("b", "550e8400-abcd"), "").unwrap();
+    for remark in ["cancelled(9/1)", "未到货3袋"] {
+        node.assert_asked(&create_file("c", remark), "", "unread_parts", remark);
+    }
+}
+
+#[test]
+fn a_row_of_a_log_or_of_a_stocktake_sheet_may_equal_the_sum_of_others() {
+    let create_rows = |create_row: fn(usize, u32) -> String| {
+        String::from_iter([200, 200, 200, 200, 200, 1000, 300].into_iter().enumerate().map(|it| create_row(it.0, it.1)))
+    };
+    let receipts = create_rows(|index, quantity| format!("G{index},2027-02-09,receive,diesel,{quantity}\n"));
+    let counts = create_rows(|index, quantity| format!("amoxicillin,A{index},{quantity},0\n"));
+    for file in [format!("id,date,kind,item,qty\n{receipts}"), format!("item,lot,counted,after_sequence\n{counts}")] {
+        assert_eq!(format_entries(file, &create_catalog_options()).len(), 7);
+    }
+}
+
+#[test]
+fn a_receipt_from_a_supplier_named_total_is_not_skipped_as_a_sum() {
+    let rows = "supplier,kind,item,qty\nShell,receive,diesel,200\nBP,receive,diesel,200\n";
+    assert_refused(format!("{rows}Total,receive,diesel,400\n"), 4, "labelled as a total");
+    assert_eq!(format_entries(format!("{rows}Total,,diesel,400\n"), &create_catalog_options()).len(), 2);
+}

@@ -10,7 +10,7 @@ use super::{
     columns::Column,
     counts::merge_counts,
     header::Header,
-    identity::{FileIdentity, IdAssigner, ImportedEntry, has_separate_lines, number_entries},
+    identity::{FileIdentity, IdAssigner, ImportedEntry, append_goods, has_separate_lines, number_entries},
     row_parser::RowParser,
     table::Table,
 };
@@ -173,8 +173,7 @@ fn merge_lines(rows: Vec<ImportedEntry>, messages: &mut Messages) -> Vec<Importe
             && (first_entry.request.kind, first_entry.date) == (entry.request.kind, entry.date)
             && (&first_entry.request.item, &first_entry.request.lot) != (&entry.request.item, &entry.request.lot)
         {
-            let goods = entry.request.item.iter().cloned().chain(entry.request.lot.as_ref().map(ToString::to_string));
-            entry.id.extend(goods.map(|code| format!("/{code}")));
+            entry.id = append_goods(&entry.id, &entry.request);
         }
         let entry_index = *indexes_by_id.entry(entry.id.clone()).or_insert(entries.len());
         match entries.get_mut(entry_index) {

@@ -139,6 +139,12 @@ pub(crate) fn has_separate_lines(kind: EntryKind) -> bool {
     matches!(kind, EntryKind::Confirm | EntryKind::Receive | EntryKind::WriteOff)
 }
 
+/// Returns `id` followed by the item and the lot of `request`.
+pub(crate) fn append_goods(id: &str, request: &EntryRequest) -> String {
+    let codes = request.item.as_deref().into_iter().chain(request.lot.as_ref().map(LotCode::as_str));
+    Vec::from_iter([id].into_iter().chain(codes)).join("/")
+}
+
 /// The ids of one row.
 #[derive(Default)]
 pub(super) struct RowIds {
@@ -241,9 +247,9 @@ fn hash_fields(ImportedEntry { request: it, date, time, .. }: &ImportedEntry) ->
 }
 
 /// A stocktake has one count of each item and lot.
-fn format_stocktake_id(EntryRequest { after_sequence, item, lot, .. }: &EntryRequest) -> Option<String> {
-    let lot_suffix = lot.as_ref().map(|lot| format!("/{lot}")).unwrap_or_default();
-    Some(format!("{STOCKTAKE_ID_PREFIX}{}/{}{lot_suffix}", (*after_sequence)?, item.as_ref()?))
+fn format_stocktake_id(request: &EntryRequest) -> Option<String> {
+    let after_sequence = request.after_sequence.filter(|_| request.item.is_some())?;
+    Some(append_goods(&format!("{STOCKTAKE_ID_PREFIX}{after_sequence}"), request))
 }
 
 /// Gives each of `entries` without an id its number after `prefix`.

@@ -123,16 +123,16 @@ impl<'a> RowParser<'a> {
         let item = goods.item.as_deref().and_then(|code| self.options.find_item(code));
         let parse_reason = |text: &str| parse_keyword(text, ReasonCode::VARIANTS);
         let expiry_order = self.get_date_order(Column::ExpiresOn);
+        let read_receipt_text =
+            |column| header.get_cell(row, column).filter(|_| kind == EntryKind::Receive).and_then(parse_receipt_text);
         let mut request = EntryRequest {
             item: goods.item.as_ref().map(|code| item.map_or(code, |item| &item.code).to_ascii_lowercase()),
             household: header.parse_card(row, Column::Household)?,
             counterparty: self.parse_counterparty(row, kind, messages)?,
             recipient: header.get_cell(row, Column::Recipient).map(str::to_ascii_lowercase),
             lot: header.parse_cell(row, Column::Lot, parse_lot)?,
-            supplier: header
-                .get_cell(row, Column::Supplier)
-                .filter(|_| kind == EntryKind::Receive)
-                .and_then(parse_supplier),
+            supplier: read_receipt_text(Column::Supplier),
+            reference: read_receipt_text(Column::Reference),
             expires_on: header.parse_cell(row, Column::ExpiresOn, |text| parse_expiry(text, expiry_order))?,
             loss_reason: header.parse_cell(row, Column::LossReason, parse_reason)?,
             reason_code: header.parse_cell(row, Column::ReasonCode, parse_reason)?,
@@ -148,7 +148,7 @@ impl<'a> RowParser<'a> {
         for (column, is_read) in [
             (Column::Waybill, has_waybill(kind)),
             (Column::Supplier, request.supplier.is_some()),
-            (Column::Reference, request.reference.as_deref() == header.get_cell(row, Column::Reference)),
+            (Column::Reference, kind == EntryKind::Receive && request.reference.is_some()),
             (Column::AfterSequence, kind == EntryKind::Count),
         ] {
             if !is_read {
@@ -391,7 +391,7 @@ impl<'a> RowParser<'a> {
 }
 
 /// Returns `text` on one line, unless an entry has no room for it.
-fn parse_supplier(text: &str) -> Option<String> {
+fn parse_receipt_text(text: &str) -> Option<String> {
     let name = Vec::from_iter(text.split_whitespace()).join(" ");
     (name.len() <= MAX_REFERENCE_BYTES && !name.contains(char::is_control)).then_some(name)
 }

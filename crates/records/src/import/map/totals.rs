@@ -130,7 +130,14 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
                 || is_first && has_column_numbers(row, header)
         };
         let is_total = match (label, has_key(row)) {
-            (Label::None, true) => (header.options.has_sections || !may_be_unlabelled_total()).then_some(false),
+            (Label::None, true) => {
+                let has_cell = |column| header.get_cell(row, column).is_some();
+                // A program has written such a row, or it is an event among others. A last row may have been filled down.
+                let is_entry = has_cell(Column::AfterSequence)
+                    || has_cell(Column::KoboId)
+                    || !is_last && !is_first && has_cell(Column::Id) && has_cell(Column::Date);
+                (header.options.has_sections || is_entry || !may_be_unlabelled_total()).then_some(false)
+            }
             (Label::None, false) => Some(
                 header.get_cell(row, Column::Kind).is_none() && !may_be_event(row, header) && count_summed_rows() > 1,
             ),
@@ -146,7 +153,9 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
                 (count_summed_rows() > 0).then_some(true)
             }
             (Label::Leading | Label::InField, true) => {
-                (count_summed_rows() > 1 && !may_be_event(row, header)).then_some(true)
+                let may_be_receipt =
+                    header.get_cell(row, Column::Kind).is_some() && has_label(row, header, &[Column::Supplier]);
+                (count_summed_rows() > 1 && !may_be_event(row, header) && !may_be_receipt).then_some(true)
             }
         };
         match is_total {

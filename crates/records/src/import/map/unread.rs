@@ -28,6 +28,8 @@ const MAX_SAMPLE_LENGTH: usize = 60;
 const MIN_FREE_VALUE_COUNT: usize = 5;
 /// The most values of a column that a question lists, and that a node remembers of one file.
 const MAX_VALUE_COUNT: usize = 100;
+/// Fewer ASCII letters beside a digit are taken for a part of a code, as in `DN-17`.
+const MIN_WORD_LENGTH: usize = 4;
 /// A larger number, as in `Depot 2027`, is no index.
 const MAX_DEPOT_INDEX: NodeIndex = 1000;
 /// The most words of a depot's name.
@@ -160,12 +162,18 @@ fn summarize_values(part: &UnreadPart, values: &[&str], row_count: usize) -> Vec
     samples.iter().map(|(form, value)| (hash_form(form), format_sample(value))).collect()
 }
 
-/// Returns what `text` shares with the texts that differ only in letter case, or in words with a digit. Zero differs from
+/// Returns what `text` shares with the texts that differ only in letter case, or in codes with a digit. Zero differs from
 /// other numbers, because it says that there is no damage or shortage.
 fn mask_numbers(text: &str) -> String {
+    // A remark may have no space before a number, as in `void(9/1)`.
+    let is_word = |letters: &&str| {
+        !letters.is_ascii() || letters.len() >= MIN_WORD_LENGTH && !letters.bytes().all(|byte| byte.is_ascii_hexdigit())
+    };
     let mask_word = |word: &str| match word.contains(|character: char| character.is_ascii_digit()) {
         true if word.chars().all(|character| "0.,".contains(character)) => "0".to_owned(),
-        true => "1".to_owned(),
+        true => {
+            String::from_iter(word.split(|it: char| !it.is_alphabetic()).filter(is_word).chain(["1"])).to_lowercase()
+        }
         false => word.to_lowercase(),
     };
     let mut words = Vec::from_iter(text.split_whitespace().map(mask_word));

@@ -21,11 +21,7 @@ impl Header<'_> {
             ));
         }
         match request.kind {
-            EntryKind::Transfer => {
-                let text = self.get_cell(row, Column::Waybill).or(self.get_cell(row, Column::Reference));
-                request.reference = text.map(Into::into);
-            }
-            EntryKind::Receive => request.reference = self.get_cell(row, Column::Reference).map(Into::into),
+            EntryKind::Transfer => request.reference = self.get_cell(row, Column::Waybill).map(Into::into),
             EntryKind::Confirm | EntryKind::Return => {
                 match self.parse_cell(row, Column::Waybill, |text| self.resolve_waybill(text, request, date))? {
                     Some(Ok((sender, number))) => (request.counterparty, request.waybill) = (sender, Some(number)),

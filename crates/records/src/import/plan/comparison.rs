@@ -11,22 +11,29 @@ use super::{
 };
 use crate::import::{
     answers::Answers,
-    map::{identity::KOBO_ID_PREFIX, options::DepotState},
+    map::{
+        identity::{KOBO_ID_PREFIX, append_goods, has_separate_lines},
+        options::DepotState,
+    },
 };
 
 /// Pairs the rows with the lines that are booked under their ids, and adds the sheets of those to `scope`.
 pub(super) fn compare_ids<'a>(claims: &mut Claims<'a>, scope: &mut Scope<'a>, depot: &DepotState) {
+    // The first line of a document has its bare id, and a later version may have another line first.
+    let hash_line_id =
+        |id: &str, line: &Line| has_separate_lines(line.kind).then(|| hash_key(append_goods(id, line.request)));
     let list_row_keys = |row: &RowLine| {
         let id = row.entry.get_submission_id();
         // Release 0.1.0 took the bare number of a KoboToolbox submission for its id.
-        Vec::from_iter(
-            [&id, &id.replacen(KOBO_ID_PREFIX, "", 1)].into_iter().chain(&row.entry.identity.uuid_hash).map(hash_key),
-        )
+        let bare_id = id.replacen(KOBO_ID_PREFIX, "", 1);
+        let keys = [&id, &bare_id].into_iter().chain(&row.entry.identity.uuid_hash).map(hash_key);
+        Vec::from_iter(hash_line_id(&id, &row.line).into_iter().chain(keys))
     };
     let list_booked_keys = |booked: &BookedLine| {
         let is_released = !booked.is_standing() && booked.is_detached(&scope.name.hash);
         let ids = booked.ids.iter().map(|id| &**id).chain(booked.uuid_hash);
-        Vec::from_iter(ids.filter(|_| !is_released).map(hash_key))
+        let line_keys = booked.ids.iter().filter_map(|id| hash_line_id(id, &booked.line));
+        Vec::from_iter(ids.map(hash_key).chain(line_keys).filter(|_| !is_released))
     };
     for is_detached in [false, true] {
         claims.claim_lines(list_row_keys, list_booked_keys, |row, booked| {

@@ -202,7 +202,15 @@ fn settle_changed_rows(claims: &mut Claims, scope: &Scope, input: PlanInput, pla
             });
             let recounted_indexes = Vec::from_iter(recounts.iter().filter_map(|(row, _)| row.booked_index));
             let lines = pairs.into_iter().map(|(_, booked)| booked).chain(removed_lines);
-            let entry_indexes = BTreeSet::from_iter(lines.map(|it| it.entry_index));
+            let mut entry_indexes = BTreeSet::from_iter(lines.map(|it| it.entry_index));
+            // The counts that a reversed one has replaced would apply again.
+            let keys =
+                BTreeSet::from_iter(entry_indexes.iter().filter_map(|&it| input.submissions[it].get_stocktake_key()));
+            entry_indexes.extend((0..input.submissions.len()).filter(|&index| {
+                let submission = &input.submissions[index];
+                submission.state == SubmissionState::Accepted
+                    && submission.get_stocktake_key().is_some_and(|key| keys.contains(key))
+            }));
             for &entry_index in &entry_indexes {
                 let History { submissions, lines, line_ranges, .. } = &claims.history;
                 let is_foreign = |index: usize| !claims.is_claimed[index] && !scope.contains(&lines[index]);

@@ -3,7 +3,7 @@
 use slotledger_ledger::{Catalog, Date, EntryKind, EntryRequest, OccurredOn};
 
 use super::source::RowSource;
-use crate::import::map::identity::STOCKTAKE_ID_PREFIX;
+use crate::import::map::identity::{STOCKTAKE_ID_PREFIX, append_goods};
 
 /// The progress of a [`Submission`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,7 +95,8 @@ impl Submission {
 
 /// Returns the row's `id` if it is that of a count on a stocktake sheet, and so names its cut-off and its goods.
 pub(super) fn get_stocktake_key<'a>(id: &'a str, request: &EntryRequest) -> Option<&'a str> {
-    (request.kind == EntryKind::Count && id.starts_with(STOCKTAKE_ID_PREFIX)).then_some(id)
+    let is_count = request.kind == EntryKind::Count;
+    (is_count && id.starts_with(STOCKTAKE_ID_PREFIX) && id.ends_with(&append_goods("", request))).then_some(id)
 }
 
 pub(super) fn get_request_date(request: &EntryRequest) -> Option<Date> {
