@@ -33,7 +33,7 @@ pub struct Term {
     pub has_unserved_depots: bool,
     /// A recent slot, and the time that an honest leader needs for the rounds that were certified since.
     pub work: (Slot, Slot),
-    /// The end of the last idle plan or segment, until which the lent time may be silent.
+    /// The end of the last idle plan, segment or pause, until which the lent time may be silent.
     pub idle_end: Slot,
 }
 

@@ -160,7 +160,8 @@ impl Leadership {
         self.term.iter_mut().for_each(|term| (term.work, term.idle_end) = ((slot, PERIOD_SLOTS), slot));
     }
 
-    /// Records that other nodes send segments until `slot`. They may be out of range or hostile while the leader runs.
+    /// Records that silence before `slot` does not show a failed leader: the plan has pauses, or segments of other nodes,
+    /// which may be out of range or hostile.
     pub fn record_service_end(&mut self, slot: Slot) {
         self.term.iter_mut().for_each(|term| term.idle_end = term.idle_end.max(slot));
     }
