@@ -111,11 +111,11 @@ impl LoadClient {
     /// Reads `path`. A reply that mixed two heights would differ from the other replies at its height.
     fn check_read(&self, path: &'static str) -> Result<(), ClientError> {
         let response = self.client.read_raw(path, &[])?;
-        let height = response.headers().get("slotledger-height").map(|value| value.to_str().unwrap().parse().unwrap());
+        let height: u64 = response.headers()["slotledger-height"].to_str().unwrap().parse().unwrap();
         let mut body = response.into_body().read_to_vec().unwrap();
-        assert_eq!(height.is_none(), ["/v1/genesis", "/v1/session"].contains(&path), "{path}");
-        let Some(height) = height else { return Ok(()) };
-        if path == "/v1/history" {
+        if ["/v1/genesis", "/v1/session"].contains(&path) {
+            return Ok(());
+        } else if path == "/v1/history" {
             body = remove_last_certificate(&body);
         } else {
             let mut reply: Value = serde_json::from_slice(&body)?;
