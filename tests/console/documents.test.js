@@ -93,6 +93,33 @@ describe("documents", { concurrency: 4 }, () => {
     assert.equal(await fetchStock(node, "paracetamol"), 50_300);
   });
 
+  it("closes a submitted form that a second tab has queued, and asks no question about it", async (test) => {
+    const page = await phone.openAs(test, "clerk", "Stock");
+    const release = await holdRequests(page, "**/v1/predictions*");
+    const prediction = page.waitForRequest("**/v1/predictions*");
+    await submitReceipt(page, "rice", "40");
+    await prediction;
+    const otherPage = await page.context().newPage();
+    await otherPage.goto(page.url());
+    await assertVerdict(otherPage, "Receive", "Recorded");
+    release();
+    await waitUntil(async () => assert.deepEqual(await page.locator("dialog").allInnerTexts(), []));
+    await assertVerdict(page, "Receive", "Recorded");
+    assert.equal(await fetchStock(phone.node, "rice"), 100_040);
+  });
+
+  it("books a submitted form whose page is reloaded while it waits for the node", async (test) => {
+    const page = await phone.openAs(test, "clerk", "Stock");
+    const release = await holdRequests(page, "**/v1/predictions*");
+    const prediction = page.waitForRequest("**/v1/predictions*");
+    await submitReceipt(page, "diesel", "70");
+    await prediction;
+    await page.reload();
+    release();
+    await assertVerdict(page, "Receive", "Recorded");
+    assert.equal(await fetchStock(phone.node, "diesel"), 20_070);
+  });
+
   it("ends a typed unit with its text, also on a reloaded sheet, and keeps a selected one", async (test) => {
     const page = await phone.openAs(test, "supervisor", "Stock");
     const dialog = await openReceipt(page, "diesel", { Quantity: "6 drums" });

@@ -45,12 +45,18 @@ export class QueueStore {
 
   /**
    * @param {NewQueueEntry} entry
-   * @returns {() => void} Removes `entry` from the log.
+   * @returns {() => boolean} Removes `entry` from the log. Returns false if another tab has replayed it meanwhile.
    */
   logEntry(entry) {
     const key = this.#logPrefix + entry.id;
-    localStorage.setItem(key, JSON.stringify({ index: this.#logCount++, entry }));
-    return () => localStorage.removeItem(key);
+    // A replay overwrites the record, with another `nonce`, before it removes it.
+    const record = JSON.stringify({ index: this.#logCount++, entry, nonce: Math.random() });
+    localStorage.setItem(key, record);
+    return () => {
+      const isUnchanged = localStorage.getItem(key) === record;
+      localStorage.removeItem(key);
+      return isUnchanged;
+    };
   }
 
   /** @returns {NewQueueEntry[]} The entries whose transactions may not have completed, in order. */

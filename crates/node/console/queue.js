@@ -169,10 +169,10 @@ export class Queue extends EventTarget {
   }
 
   /**
-   * Saves an entry without queuing it. If this tab ends first, the next one that opens queues it.
+   * Saves an entry without queuing it. The next tab that opens queues it, since this one may have ended.
    * @param {EntryRequest} request
    * @param {Partial<NewQueueEntry>} fields As for `addEntry`, whose `id` must be the same.
-   * @returns {() => void} Removes the entry from the log.
+   * @returns {() => boolean} Removes the entry from the log. Returns false if another tab has queued it.
    */
   logEntry(request, fields) {
     return this.#store.logEntry(this.#createEntry(request, fields));

@@ -142,25 +142,43 @@ export function openEntryDialog(context, title, children, createRequests, handle
           ? { ...fields, id: entryIds[0], answers: { ...answers, ...fields.answers } }
           : { id: entryIds[index], prerequisiteId: entryIds[0] },
       ]);
+    let isQueuedByOtherTab = false;
     /** @type {(first: EntryRequest, fields: Partial<NewQueueEntry>) => () => void} */
     const logRequest = (first, fields) => {
       const removers = listEntries(first, fields).map((entry) => queue.logEntry(...entry));
-      return () => removers.forEach((removeFromLog) => removeFromLog());
+      return () => {
+        for (const removeFromLog of removers) if (!removeFromLog()) isQueuedByOtherTab = true;
+      };
     };
-    const checked = await checkRequest(context, { ...request, ...answers }, check, { logRequest });
-    if (!checked) throw new Error("Nothing was recorded.");
-    Object.assign(answers, checked.answers);
-    const removeFromLog = logRequest(checked.request, checked.fields);
-    try {
-      const warning = await findWarning(checked);
+
+    /** @returns {Promise<CheckedRequest>} Rejects with the text that the form displays. */
+    const runChecks = async () => {
+      const options = { logRequest, isOpen: () => !isQueuedByOtherTab };
+      const checked = await checkRequest(context, { ...request, ...answers }, check, options);
+      if (!checked) throw new Error("Nothing was recorded.");
+      Object.assign(answers, checked.answers);
+      const warning = await findWarning(checked).finally(logRequest(checked.request, checked.fields));
       if (warning && (!isOverridden || warning !== displayedWarning)) {
         displayedWarning = warning;
         overrideInput.checked = override.hidden = false;
         throw new Error(warning);
       }
-      for (const entry of listEntries(checked.request, checked.fields)) ids.push((await queue.addEntry(...entry)).id);
-    } finally {
-      removeFromLog();
+      return checked;
+    };
+
+    // Once the entry is queued, the form can no longer correct or discard it. Its card displays the result.
+    const checked = await runChecks().catch((error) => {
+      if (!isQueuedByOtherTab) throw error;
+    });
+    if (checked && !isQueuedByOtherTab) {
+      const removeFromLog = logRequest(checked.request, checked.fields);
+      try {
+        for (const entry of listEntries(checked.request, checked.fields)) ids.push((await queue.addEntry(...entry)).id);
+      } finally {
+        removeFromLog();
+      }
+    } else {
+      ids.push(...entryIds);
     }
     if (isIssue(request)) location.hash = "#counter";
     scrollTo(0, 0);
