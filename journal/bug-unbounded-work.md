@@ -37,17 +37,19 @@ All are from a heavily loaded x86 server, with development builds.
 |---|---|---|
 | A block of 120 ordinary issues, CPU ms, three alternating runs | 1.36, 1.07, 1.32 | 1.38, 1.42, 1.43 |
 | A rejected transfer of 32 lots with 96 counts, CPU ms | 1.06, 1.10, 1.03 | 0.084, 0.079, 0.084 |
-| The tester's transfers and reversals on four processes, GB a day | 49 to 53 (release 0.4.0) | 0.7 (one run) |
+| The tester's transfers and reversals on four processes, GB a day | 49 to 53 (release 0.4.0) | 0.9 (one run) |
+| The tester's rejected transfers on four processes, share of a core | 55% to 93% (release 0.4.0) | 2% (two runs) |
 
 With 49 `costly_spam` nodes of 150, one of them the leader at the start, on the hosts of `slow_host` at 40 entries/s, six seeds had no late entry. Their longest waits were 25 to 35 s.
 The committed hostile entries, at 30 bytes for each movement, come to 0.6 to 0.7 GB a day before compression. That figure is computed from the simulated counts.
-On seed 1, `counter`, `spam`, `hot_depot` and `counter_capacity` gave the same records before and after.
+On seed 1, `counter` and `spam` gave the same records before and after. So did `hot_depot` and `counter_capacity`, which ran before the leader's changes and the quota of counts.
 
 ## Cost and limits
 
 - The state root now depends on which records a rule accesses. An optimization of a released rule version must keep those counts.
 - A block that was cut is executed twice. A depot with costly entries waits: alone, it commits about seven transfers of 32 lots in each block, and beside 49 hostile debtors about one in three blocks.
 - Hostile coordinators can keep a debtor waiting until its debt is repaid, at most 256 blocks, before that counts as censorship.
+- `graded_spam`, whose entries are ordinary, still misses the deadline on those hosts, with 70 and 101 s in two runs. Its cause is airtime.
 - The simulator gives execution no time, so its deadline shows the effect on airtime alone.
 
 **Tests.** `crates/ledger/tests/ledger/work_shares.rs`, `crates/sim/tests/costly_entries.rs` with the strategy `costly_spam`, and the unit tests of `storage/rows.rs` and `unicode/mod.rs`.
