@@ -64,11 +64,9 @@ fn wave_enters_once_enough_of_its_nodes_run() {
     assert_eq!(cluster.get_client(0).get_status().unwrap().quorum, 3);
 
     drop(lost_process);
-    // Seven would be the bare quorum.
-    let seventh_node = cluster.start_depot(NAMES[2]);
-    wait_until("seven depots are ready", || get_wave().filter(|wave| wave.ready_depots.len() == 7));
-    let deciding_node = cluster.start_depot(NAMES[4]);
-    for (index, (_, client)) in early_nodes.iter().chain([&seventh_node, &deciding_node]).enumerate() {
+    // The wave needs one depot beyond its quorum.
+    let deciding_nodes = [2, 4].map(|index| cluster.start_depot(NAMES[index]));
+    for (index, (_, client)) in early_nodes.iter().chain(&deciding_nodes).enumerate() {
         wait_until_ready(client);
         assert!(commit_entry(client, &format!("first-{index}"), &receipt).is_applied());
     }
