@@ -20,6 +20,10 @@ provisional changes. A later reversal refunds none of them again. The further op
 
 **What remains.** The undo log has a depot's last 2,000 entries. If a thief has made more, the operation is rejected, and only the date is left.
 
+A model acting as tester also found, on five processes, that neither form undoes the thief's reversal of an honest issue, so that household can collect
+again. The reversal overwrites the issue's undo record, and the state then no longer knows its card or quantity. A fix must keep both records, which changes
+the state after every reversal; it is not built. `undoing_charges_the_honest_issue_that_the_thief_has_reversed` is its expected failure.
+
 **Tests.** `undoing_by_entry_number_spares_the_honest_entries_of_that_date`, `exceptions_name_the_replacements_that_were_undone_by_entry_number`,
 `eviction_is_proposed_although_its_further_operation_would_be_dropped`, and the expected failure `undoing_by_entry_number_reaches_beyond_2000_entries`.
 

@@ -6,7 +6,6 @@ use slotledger_crypto::NodeIndex;
 use crate::{
     Card, CardNumber, Collection, Date, ItemIndex, Ledger,
     state::{CardRecord, Household, Usage},
-    version::HANDOVER_RULE_VERSION,
 };
 
 /// Whether a card may collect.
@@ -207,10 +206,7 @@ impl Ledger {
                 item_name: item.get_name().into(),
                 limit: allowance.limit,
                 is_per_household: item.is_limit_per_household,
-                used: allowance.used.saturating_add(match self.rule_version() >= HANDOVER_RULE_VERSION {
-                    true => executor.sum_deferred_quantity(&household, index, &allowance.period),
-                    false => 0,
-                }),
+                used: executor.sum_collected_quantity(&household, index, &allowance),
                 remaining: allowance.get_remaining(),
                 period_start: allowance.period.start,
                 renews_on: allowance.period.end,

@@ -86,8 +86,9 @@ impl Executor<'_> {
                 self.check_period_current(item, *date)?;
                 let get_charge = || {
                     let (_, household) = self.find_first_card(*card)?;
-                    let allowance = self.get_allowance(&household, self.catalog.find_operation_item(item)?)?;
-                    Some((allowance.used, allowance.last_collection?))
+                    let index = self.catalog.find_operation_item(item)?;
+                    let allowance = self.get_allowance(&household, index)?;
+                    Some((self.sum_collected_quantity(&household, index, &allowance), allowance.last_collection?))
                 };
                 (charge.is_none() || *charge == get_charge()).then_some(()).ok_or_else(|| {
                     create_outdated_error(format!("what card {card} has collected of {item} has since changed"))

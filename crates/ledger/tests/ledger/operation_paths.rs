@@ -194,6 +194,25 @@ fn restored_allowance_clears_no_collection_that_has_followed_the_proposal() {
 }
 
 #[test]
+fn allowance_that_a_late_issue_has_exceeded_is_restored_as_clients_read_it() {
+    for path in [Path::Radio, Path::File, Path::Schedule] {
+        let mut fixture = create_used_ledger();
+        let date = fixture.ledger.date();
+        let late_issue =
+            json!({"kind": "late_issue", "item": "rice", "quantity": 130, "household": 3, "issued_on": date});
+        fixture.assert_applied(1, late_issue.clone());
+        let allowance = fixture.get_rice_allowance(3);
+        let charge = json!([allowance.used, allowance.last_collection]);
+        let operation = json!({"restore_dated_allowance": {"card": 3, "item": "rice", "date": date, "charge": charge}});
+        let operations = [parse_operation(operation)];
+        let book_further_excess = |fixture: &mut Fixture| _ = fixture.assert_applied(1, late_issue.clone());
+        assert_eq!(fixture.clone().decide_later(path, &operations, book_further_excess), [false], "{path:?}");
+        assert_eq!(fixture.decide_later(path, &operations, |_| {}), [true], "{path:?}");
+        assert_eq!(fixture.get_rice_allowance(3).remaining, 100);
+    }
+}
+
+#[test]
 fn scheduled_limit_is_dropped_once_its_basis_has_changed() {
     let set_basis = |is_per_household| json!({"update": {"set_ration_basis": {"item": "rice", "is_per_household": is_per_household, "household_limit": 10}}});
     for (is_per_household, expected_limit) in [(true, 60), (false, 10)] {
@@ -382,6 +401,18 @@ fn undoing_by_entry_number_spares_the_honest_entries_of_that_date() {
     for (card, is_served) in [(2, false), (22, true), (222, false), (9, true), (8, false)] {
         assert_eq!(fixture.submit_request(0, create_issue(card, 1)).outcomes[0].is_applied(), is_served, "card {card}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug: reversal by a thief is not undone")]
+fn undoing_charges_the_honest_issue_that_the_thief_has_reversed() {
+    let mut fixture = create_used_ledger();
+    let honest_sequence = fixture.assert_applied(2, create_issue(3, 100));
+    let first_sequence = fixture.assert_applied(2, create_reverse(honest_sequence));
+    fixture.assert_applied(2, create_issue(22, 100));
+    fixture.submit_operation(Operation::UndoEntries { depot: 2, first_sequence }).unwrap();
+    assert_eq!(fixture.get_rice_allowance(22).remaining, 100);
+    assert_eq!(fixture.get_rice_allowance(3).remaining, 0, "known bug: reversal by a thief is not undone");
 }
 
 #[test]

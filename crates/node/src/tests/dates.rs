@@ -9,7 +9,7 @@ use super::cluster::{Cluster, get_today, start_medium};
 use super::concurrency::post_entry;
 use super::fixture::{
     AUDITOR, CLERK, Depot, NODE_COUNT, Reply, RunningNode, SUPERVISOR, create_config, create_issue, create_parameters,
-    wait_until,
+    sign_operation_with_nonce, wait_until,
 };
 use crate::Config;
 use crate::unix_time::get_unix_time;
@@ -99,6 +99,36 @@ fn second_ration_that_was_queued_before_a_jump_waits_for_the_set_back_and_is_rej
     let outcomes =
         rations.map(|(id, ..)| node.send_get(&format!("/v1/entries/{id}?wait_s=180")).json["outcome"].take());
     assert_eq!(outcomes, ["rejected", "applied"]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: date correction behind held entries")]
+fn date_is_corrected_while_every_depot_holds_an_entry() {
+    const OUTAGE_DAYS: u16 = 100;
+    let cluster = Cluster::start(get_today());
+    let (true_date, node) = (get_today().add_days(OUTAGE_DAYS), &cluster.nodes[1]);
+    cluster.medium.set_partitions(&Vec::from_iter((0..NODE_COUNT).map(|index| vec![index])));
+    // A running leader would put its own entry into a block, which commits under the old date.
+    wait_until(|| cluster.nodes.iter().all(|node| node.send_get("/v1/status").json["state"] == "no_quorum"));
+    for (household, node) in (17..).zip(&cluster.nodes) {
+        assert_eq!(post_entry(node, "ration", create_ration(household, 1), 0).status, 202);
+    }
+    cluster.sign_in_devices(0..NODE_COUNT.into(), OUTAGE_DAYS);
+    wait_until(|| cluster.nodes.iter().all(|node| node.send_get("/v1/date").json["accepts_dated_entries"] == false));
+    cluster.medium.set_partitions(&[]);
+    wait_until(|| {
+        let depots = node.send_get("/v1/depots?allow_stale=true").json["depots"].take();
+        depots.as_array().unwrap().iter().all(|depot| depot["reported_date"] == json!(true_date))
+    });
+    assert!(cluster.nodes.iter().all(|node| node.send_get("/v1/entries/ration").json["status"] == "pending"));
+
+    let ledger = Ledger::new(&cluster.configs[0].load_genesis().unwrap());
+    let nonce = node.send_get("/v1/admin?allow_stale=true").json["next_nonce"].as_u64().unwrap();
+    let requests = sign_operation_with_nonce(&ledger, nonce, Operation::SetDate(true_date));
+    for (index, request) in requests.iter().enumerate() {
+        let reply = post_entry(node, &format!("set-date/{index}"), json!(request), 20).json;
+        assert_eq!(reply["outcome"], "applied", "known bug: date correction behind held entries: {reply}");
+    }
 }
 
 #[test]

@@ -3,14 +3,14 @@
 //! The handover takes its position among its household's moves. Every collection of the family that would then have
 //! been rejected, the handover included, is an overdraw of the household that made it.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use super::Collection;
 use crate::{
     CardNumber, Date, Item, ItemIndex,
     rules::{
         Executor,
-        allowances::clamp_quantity,
+        allowances::{Allowance, clamp_quantity},
         registration::{Family, Stage},
     },
     state::{Household, Overdraw, Overdraws},
@@ -131,10 +131,15 @@ impl Executor<'_> {
         }
     }
 
-    /// Returns how much of `item` `household` has had beyond its allowance in `period`, which counts in a later one.
-    pub fn sum_deferred_quantity(&self, household: &Household, item: ItemIndex, period: &Range<Date>) -> u64 {
+    /// Returns the `used` that clients read for `allowance`. From rule version 5, it includes what `household` has had of
+    /// `item` beyond that allowance, which counts in a later period.
+    pub fn sum_collected_quantity(&self, household: &Household, item: ItemIndex, allowance: &Allowance) -> u64 {
+        if !self.has_version_5_rules() {
+            return allowance.used;
+        }
         let overdraws = self.list_overdraws(household, item).into_iter();
-        clamp_quantity(overdraws.map(|overdraw| (-overdraw.get_charge(period)).max(0)).sum())
+        let deferred_quantity = overdraws.map(|overdraw| (-overdraw.get_charge(&allowance.period)).max(0)).sum();
+        allowance.used.saturating_add(clamp_quantity(deferred_quantity))
     }
 
     /// Lowers each overdraw of `item` in the period of `date` by what the refund from `old_household` to `new_household`
