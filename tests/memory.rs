@@ -182,6 +182,13 @@ fn node_that_downloads_a_checkpoint_stays_within_64_mib() {
     assert!(peak_kib < MAX_MEMORY_KIB, "known bug: a download exceeds 64 MiB ({peak_kib} KiB)");
 }
 
+/// Returns the sum of `utime` and `stime` of the process `pid`, which Linux counts in hundredths of a second.
+fn read_cpu_time_s(pid: u32) -> u64 {
+    let statistics = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+    let fields = statistics.rsplit_once(')').unwrap().1.split_whitespace();
+    fields.skip(11).take(2).map(|field| field.parse::<u64>().unwrap()).sum::<u64>() / 100
+}
+
 #[test]
 #[should_panic(expected = "known bug: restore exceeds 64 MiB")]
 fn restore_stays_within_64_mib() {
@@ -196,11 +203,20 @@ fn restore_stays_within_64_mib() {
     let mut command = create_command(&history.directory.get_node_directory(0));
     let mut child =
         command.arg("restore").arg(path).args(["--config", NODE_CONFIG_FILE]).stdout(Stdio::null()).spawn().unwrap();
-    let mut peak_kib = 0;
-    let status = wait_until("restore ends", || {
-        peak_kib = peak_kib.max(fixture::read_peak_memory_kib(child.id()).unwrap_or(0));
-        child.try_wait().unwrap()
-    });
+    // It computes throughout, so a loaded host stretches its wall time. The timeout limits its CPU time and each pause.
+    let (mut peak_kib, mut cpu_time_s) = (0, 0);
+    let status = loop {
+        let previous_cpu_time_s = cpu_time_s;
+        let status = wait_until("restore ends or uses another second of CPU time", || {
+            peak_kib = peak_kib.max(fixture::read_peak_memory_kib(child.id()).unwrap_or(0));
+            cpu_time_s = read_cpu_time_s(child.id());
+            Some(child.try_wait().unwrap()).filter(|status| status.is_some() || cpu_time_s > previous_cpu_time_s)
+        });
+        assert!(cpu_time_s < fixture::TIMEOUT.as_secs(), "restore has used {cpu_time_s} s of CPU time");
+        if let Some(status) = status {
+            break status;
+        }
+    };
     assert!(status.success() && peak_kib > 0, "{status}");
     assert!(peak_kib < 96 * 1024, "the peak is {peak_kib} KiB");
     assert!(peak_kib < MAX_MEMORY_KIB, "known bug: restore exceeds 64 MiB ({peak_kib} KiB)");
