@@ -18,7 +18,7 @@ Settling in the ledger needs neither. It is complete: in the true order no prefi
 **An image of a whole machine** has an old record too, so the node cannot tell it from a power cut. It now awaits a resend once a block has a client's entry that it lacks, or a device resends a proven entry from at or after the height of its boot.
 Before either, its inputs equal those of a correct run.
 
-**What remains.** The handover keeps its `shortage` mark in the report. A delivery that was pending without a tag, and that its client sends again after the handovers, takes nothing back.
+**What remains.** The handover keeps its `shortage` mark in the report. A delivery that was pending without a tag takes nothing back if a person enters it anew after the handovers, or if its retry states no height.
 If every copy is lost, the history equals one without the handover, and no fix is possible.
 
 **Cost.** One more synced write for each batch of offline entries, and a record for each depot and item that has had a shortage.

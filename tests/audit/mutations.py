@@ -13,6 +13,7 @@ from . import feed_checks, ledger_checks, offline_checks, power_checks, submissi
 from .checker import CHECKS, Check, Violations
 from .formats import (
     COMMITTEE_CHANGES_PATH,
+    ENTRIES_PATH,
     MOVEMENTS_PATH,
     OFFLINE_CLIENT,
     OFFLINE_COUNTER_PATH,
@@ -298,6 +299,17 @@ def ask_about_an_issue(history: History) -> None:
     post.status, post.reply = 422, find_first_question(history).reply
 
 
+@register_mutation(submission_checks.check_questions)
+def ask_count_about_refused_entry(history: History) -> None:
+    post = find_first_question(history)
+    assert post.body is not None
+    refused_body = {"id": "refused", "kind": "issue", "item": post.body["item"], "quantity": 1, "recipient": "clinic"}
+    refusal = replace(post, body=refused_body, sent_s=post.sent_s - 1, status=429, reply={})
+    history.exchanges[:] = [each for each in history.exchanges if not each.path.startswith(ENTRIES_PATH)]
+    history.exchanges.extend([refusal, post])
+    post.reply["question"]["code"] = "counted_entries"
+
+
 def add_offline_handover(history: History, entry_id: str, quantity: int) -> None:
     entry = {"kind": "issue", "item": "rice", "quantity": quantity, "household": HOME_CARDS[0], "offline_tag": "0-0"}
     post = next(post for post in history.posts if post.status == 202)
@@ -345,7 +357,7 @@ def book_second_ration_at_home(history: History) -> None:
     history.get_successes("/v1/status")[-1].reply["offline_counter"]["collection"] = "home_depot"
     goods = {"item": HOUSEHOLD_ITEM, "quantity": HOUSEHOLD_ITEM_LIMIT + 1}
     entry = {"kind": "issue", "depot": 0, "household": HOME_CARDS[0], "offline_tag": "0-0"} | goods
-    history.blocks[max(history.blocks)]["entries"].append(entry)
+    history.blocks[max(history.blocks)]["entries"].append(entry | {"encoded": ""})
 
 
 @register_mutation(power_checks.check_vote_records)

@@ -126,31 +126,44 @@ def is_late_issue_after_move(history: History, post: Exchange) -> bool:
     return post.body["kind"] == "late_issue" and post.body["household"] in cards
 
 
-def is_count_beside_movement(history: History, post: Exchange) -> bool:
-    """Return whether `post` is a count, and an entry that may move its item was open at or after its first try."""
+def list_open_kinds(history: History, post: Exchange) -> set[str]:
+    """Return the kinds of the entries that may move the item of `post`, and were open at or after its first try."""
     assert post.body is not None
     body, first_tried_height = post.body, post.body.get("first_tried_height")
 
-    def is_earlier_commit(reply: Exchange) -> bool:
+    def precedes_first_try(reply: Exchange) -> bool:
         if first_tried_height is None or "after_sequence" in body:
             return reply.received_s < history.submissions[post.node, body["id"]].exchanges[0].sent_s
-        return bool(reply.reply["height"] <= first_tried_height)
+        return bool((reply.reply["height"] or reply.get_node_height()) <= first_tried_height)
 
-    def is_in_doubt(other: Submission) -> bool:
+    def is_open(other: Submission) -> bool:
         fields = json.loads(other.content)
         items = {line.get("item") for line in (fields, *fields.get("lines", []))}
+        tries = (each for each in other.exchanges if each.body is not None and each.sent_s < post.received_s)
         return (
             (other.depot, other.id != body["id"]) == (post.node, True)
             and (body["item"] in items or fields["kind"] == "reverse")
-            and other.exchanges[0].sent_s < post.received_s
-            and not any(map(is_earlier_commit, other.get_replies("committed")))
+            and any(each.is_success() or each.is_unanswered() for each in tries)
+            and not any(map(precedes_first_try, other.get_replies(*FINAL_STATUSES)))
         )
 
-    return body["kind"] == "count" and any(map(is_in_doubt, history.submissions.values()))
+    return {json.loads(other.content)["kind"] for other in filter(is_open, history.submissions.values())}
+
+
+def is_count_order_open(history: History, post: Exchange, code: str) -> bool:
+    """Return whether `post` is a count whose order against other entries needs the question with `code`."""
+    assert post.body is not None
+    if post.body["kind"] != "count" or code not in ("counted_entries", "newer_count"):
+        return False
+    kinds = list_open_kinds(history, post)
+    # A first try follows every entry but an issue whose goods wait for its commit.
+    if "first_tried_height" not in post.body and not kinds & {"issue", "basket"}:
+        return False
+    return "count" in kinds if code == "newer_count" else bool(kinds)
 
 
 def check_questions(history: History) -> Observations:
-    """Under rule version 4 a count without its statement is asked for it, and no other request meets a question."""
+    """Under rule version 4 a count without its statement is asked for it. Any other question needs a cause."""
     for submission in history.submissions.values():
         posts = [each for each in submission.exchanges if each.body is not None]
         for post in posts:
@@ -163,9 +176,7 @@ def check_questions(history: History) -> Observations:
                 # Rule versions 1 and 2 logged no count that matched, so a receiver may have counted an older load.
                 is_due |= question["code"] == "counted_by_receiver" and is_from_rule_version_2(history, post)
                 is_due |= question["code"] == "household_change" and is_late_issue_after_move(history, post)
-                is_due |= question["code"] in ("counted_entries", "newer_count") and is_count_beside_movement(
-                    history, post
-                )
+                is_due |= is_count_order_open(history, post, question["code"])
                 yield is_due, f"{post.describe_request()}: asked {question}"
             elif post is posts[0] and lacks_statement and post.is_success():
                 statuses = (each for each in history.statuses[post.node] if each.received_s < post.sent_s)

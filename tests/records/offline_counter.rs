@@ -7,6 +7,7 @@ use crate::deployment::{CLERK, DEPOT_COUNT, Deployment, SUPERVISOR};
 use crate::fixture::{expect_failure, expect_success, get_stock, wait_until};
 
 const ITEM: &str = "rice";
+const HANDOVER_ID: &str = "@0-handover";
 
 fn issue_offline(deployment: &Deployment, card: u64) -> std::process::Output {
     deployment.run_command(0, CLERK, &format!("submit issue {ITEM} 5 --household {card} --offline"))
@@ -87,7 +88,8 @@ fn serve_offline(deployment: &mut Deployment, date: &str) {
     for command_line in [&format!("date set {date} 09:00"), "offline-counter open"] {
         wait_until(command_line, || deployment.run_command(0, SUPERVISOR, command_line).status.success().then_some(()));
     }
-    expect_success(issue_offline(deployment, 1));
+    let handover = format!("submit issue {ITEM} 5 --household 1 --offline --id {HANDOVER_ID}");
+    expect_success(deployment.run_command(0, CLERK, &handover));
     deployment.stop_node(0);
 }
 
@@ -157,6 +159,25 @@ fn a_handover_survives_the_loss_of_the_data_directory_and_of_its_device() {
     expect_failure(issue_whole_ration(&deployment, 1), "on 26 March");
     assert_eq!(get_stock(&deployment.connect(0, CLERK), 0, ITEM), 99_995);
     assert!(!deployment.get_path("0/node.unbooked").exists());
+}
+
+#[test]
+fn a_handover_from_the_second_copy_is_not_described_before_the_node_has_its_blocks() {
+    let mut deployment = start_deployment();
+    serve_offline(&mut deployment, "2027-03-26");
+    let connect = |deployment: &Deployment| deployment.connect(0, CLERK).with_stale_reads(true);
+    deployment.start_node(0);
+    let reply = wait_until("the handover is read", || connect(&deployment).get_entry(HANDOVER_ID, 0).ok().flatten());
+    deployment.stop_node(0);
+    fs::remove_dir_all(deployment.get_path("0/data")).unwrap();
+    deployment.start_node(0);
+    wait_until("the node answers", || connect(&deployment).get_status().ok());
+    let client = connect(&deployment);
+    for error in
+        [client.get_entry(HANDOVER_ID, 0).unwrap_err(), client.submit_entry(HANDOVER_ID, &reply.entry, 0).unwrap_err()]
+    {
+        assert!(error.to_string().contains("HTTP 503"), "{error}");
+    }
 }
 
 #[test]

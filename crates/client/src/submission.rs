@@ -35,6 +35,18 @@ impl Client {
         // Another client's try may have preceded the recorded height.
         let is_own_id = self.earlier_tries == EarlierTries::Excluded || self.history.is_generated_id(id)?;
         match post_entry(recorded_height.map(|height| if is_own_id { height } else { 0 })) {
+            // The node has also taken height 0 for the time of the entry, so it may have asked about counts and movements
+            // that preceded the first try. It asks only if no client's try can have been lost.
+            Err(ClientError::Question(_) | ClientError::Refused { status: 422, .. })
+                if !is_own_id && recorded_height.is_some() =>
+            {
+                let result = post_entry(recorded_height);
+                // With height 0, the answer would apply to those earlier counts too.
+                if matches!(result, Err(ClientError::Question(_))) {
+                    self.history.record_generated_id(id)?;
+                }
+                result
+            }
             Err(ClientError::PossibleRetry { height }) => {
                 // The node recorded nothing, so the next try is the first.
                 self.history.forget_try(id)?;

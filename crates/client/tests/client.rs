@@ -104,6 +104,27 @@ fn retry_honours_retry_after_and_sends_first_tried_height() {
 }
 
 #[test]
+fn retry_of_a_given_id_states_its_own_first_try_before_it_reports_a_question() {
+    let (status, mut problem) = create_problem_reply(422, "counted?");
+    problem["question"] = json!({"code": "counted_goods", "text": "counted?", "answers": []});
+    let (url, server) = start_server(vec![
+        create_session_reply(0),
+        create_problem_reply(503, "stopping"),
+        (status, problem.clone()),
+        (status, problem),
+        create_commit_reply(12),
+    ]);
+    let client = Client::new(&url, TOKEN).unwrap().allow_for_earlier_tries();
+    client.raise_height(5).unwrap();
+    client.submit_entry("a", &json!({"kind": "receive"}), 0).unwrap_err();
+    assert!(matches!(client.submit_entry("a", &json!({"kind": "receive"}), 0), Err(ClientError::Question(_))));
+    client.submit_entry("a", &json!({"kind": "receive", "is_counted": true}), 0).unwrap();
+    let requests = server.join().unwrap().into_iter().skip(1);
+    let heights = Vec::from_iter(requests.map(|request| request.body["first_tried_height"].as_u64()));
+    assert_eq!(heights, [None, Some(0), Some(5), Some(5)]);
+}
+
+#[test]
 fn permanent_refusal_is_not_retried_and_keeps_its_detail() {
     let (url, server) =
         start_server(vec![create_session_reply(0), create_problem_reply(409, "id a has other content")]);

@@ -216,8 +216,13 @@ impl Facts {
         let has_origin = self.supplier.is_some() || self.reference.is_some();
         let is_move = matches!(entry, Entry::Household(_));
         let is_handover = entry.get_beneficiary().is_some();
+        let is_arrival = entry.is_arrival();
         let is_valid = (entry.moves_stock() || *self == Self { accepted_on: self.accepted_on, ..Self::default() })
-            && (is_handover || is_move || matches!(entry, Entry::Reverse(_)) || self.accepted_on.is_none())
+            && (is_handover
+                || is_move
+                || is_arrival
+                || matches!(entry, Entry::Reverse(_))
+                || self.accepted_on.is_none())
             && (is_handover || self.earlier_move_count.is_none())
             && self.chosen_parcels.iter().all(|(line, _)| {
                 let is_named = entry.get_lines().iter().any(|it| (it.item, &it.lot) == (line.item, &line.lot));

@@ -46,6 +46,8 @@ impl Content {
 pub(crate) struct OfflineRecord {
     path: PathBuf,
     content: Content,
+    /// Whether the stored record showed at this boot that the data directory lacks nothing.
+    pub is_disk_current: bool,
 }
 
 impl OfflineRecord {
@@ -59,11 +61,12 @@ impl OfflineRecord {
     ) -> Result<Self, OfflineRecordError> {
         let owner = hash_owner(public_key, chain_id);
         let content = Content { version: FORMAT_VERSION, owner, last_ticket, height, state: OfflineState::default() };
-        let mut record = Self { path: get_record_path(secret_key_file), content };
+        let mut record = Self { path: get_record_path(secret_key_file), content, is_disk_current: false };
         let stored = record.run_with_file(|file| sync_parent_directory(&record.path).and(read_content(file)))?;
         let trusted = stored.filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && !is_copy);
         let trusted = trusted.map(|it| (it.state, it.get_position()));
-        record.content.state = OfflineState::restore(trusted, DiskPosition { last_ticket, height });
+        record.is_disk_current = trusted.is_some_and(|(_, position)| content.get_position().covers(position));
+        record.content.state = OfflineState::restore(trusted, content.get_position());
         if stored != Some(record.content) {
             record.write_content(record.content)?;
         }
@@ -110,7 +113,7 @@ pub(crate) fn create_first_record(
 ) -> Result<(), OfflineRecordError> {
     let (owner, state) = (hash_owner(public_key, chain_id), OfflineState::default());
     let content = Content { version: FORMAT_VERSION, owner, last_ticket: 0, height: 0, state };
-    let mut record = OfflineRecord { path: get_record_path(secret_key_file), content };
+    let mut record = OfflineRecord { path: get_record_path(secret_key_file), content, is_disk_current: true };
     if record.path.exists() {
         return Ok(());
     }

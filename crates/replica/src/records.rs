@@ -51,6 +51,12 @@ impl Submission {
         Some(position.sequence)
     }
 
+    /// Returns whether the offline counter accepted the entry above `height`, whose catalog and register may lack its names.
+    /// A node has such an entry from its second copy until it has caught up after a lost disk.
+    pub fn is_accepted_above(&self, height: u64) -> bool {
+        self.entry.get_offline_tag().is_some_and(|tag| u64::from(tag.base_height) > height)
+    }
+
     /// Returns whether the entry is an issue to a household, other than a late issue.
     pub fn is_household_issue(&self) -> bool {
         matches!(self.entry.decode(), Entry::Issue(Issue { beneficiary: Beneficiary::Household(_), .. }))

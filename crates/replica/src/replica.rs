@@ -1,6 +1,7 @@
 //! A node's dealings with its clients, and the entries that it submits by itself.
 
 use slotledger_core_api::{PeerProblem, State, Status, SubmissionNumber, SubmitError};
+use slotledger_crypto::NodeIndex;
 use slotledger_http_api::DateJump;
 use slotledger_ledger::{Catalog, EncodedEntry, ItemHistory, Ledger, RuleAnnouncer};
 
@@ -51,9 +52,20 @@ impl BootState {
 
     /// Gives up the pending scans if the disk, whose state is `ledger`, may be a restored one. A scan may have been withdrawn
     /// since, and its withdrawal would not find it at another position.
-    pub fn abandon_restored_scans(&mut self, ledger: &Ledger, offline: OfflineState) {
+    ///
+    /// If `is_disk_current`, an earlier boot has started the wait, and the scans that `depot` accepts during it stay.
+    pub fn abandon_restored_scans(
+        &mut self,
+        ledger: &Ledger,
+        depot: NodeIndex,
+        offline: OfflineState,
+        is_disk_current: bool,
+    ) {
         if offline.awaits_resend && ledger.has_had_offline_counter() {
-            let scans = self.pending_entries.extract_if(.., |(_, entry)| entry.is_scan());
+            let may_be_restored = |card| !is_disk_current || ledger.may_have_served_offline(depot, card);
+            let scans = self.pending_entries.extract_if(.., |(_, entry)| {
+                entry.is_scan() && ledger.describe_entry(entry).household.is_some_and(may_be_restored)
+            });
             self.abandoned_tickets.extend(scans.map(|(ticket, _)| ticket));
         }
     }

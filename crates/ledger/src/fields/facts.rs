@@ -34,7 +34,7 @@ pub(crate) struct Facts {
     pub count: Option<CountFacts>,
     pub offline_tag: Option<OfflineTag>,
     /// From rule version 5, the depot's date when its node accepted a move of persons or its reversal, or a late or dated
-    /// issue that would then have applied.
+    /// issue that would then have applied, or the retry of an arrival that a handover with a shortage has overtaken.
     pub accepted_on: Option<Date>,
     /// From rule version 5, which of the positions that its date permits a late or dated issue has, from 0.
     pub earlier_move_count: Option<u8>,

@@ -276,6 +276,11 @@ impl Entry {
         matches!(self.get_properties().class, Class::Handover(_) | Class::Stock)
     }
 
+    /// Returns whether the entry books a delivery or a load that has reached its depot.
+    pub(crate) fn is_arrival(&self) -> bool {
+        matches!(self, Self::Receive(_) | Self::Confirm(_) | Self::ConfirmLines(_))
+    }
+
     /// Returns who receives the goods, if the entry hands any over.
     pub fn get_beneficiary(&self) -> Option<Beneficiary> {
         if let Class::Handover(beneficiary) = self.get_properties().class { Some(beneficiary) } else { None }

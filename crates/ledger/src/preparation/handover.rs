@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Returns the date of an entry that a depot accepts after `ledger`.
-fn get_acceptance_date(ledger: &Ledger, history: &(impl DepotHistory + ?Sized)) -> Date {
+pub(super) fn get_acceptance_date(ledger: &Ledger, history: &(impl DepotHistory + ?Sized)) -> Date {
     history.get_request_time().local_date.map_or(ledger.date(), |date| date.max(ledger.date()))
 }
 

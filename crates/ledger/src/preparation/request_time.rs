@@ -2,9 +2,11 @@
 
 use serde_json::json;
 
+use super::handover::get_acceptance_date;
 use super::{DepotHistory, PrepareError, QueuePreview};
 use crate::{
-    AfterSequence, Date, EncodedEntry, Entry, EntryKind, EntryRequest, OccurredOn, version::FACTS_RULE_VERSION,
+    AfterSequence, Date, EncodeError, EncodedEntry, Entry, EntryKind, EntryRequest, OccurredOn, fields::Facts,
+    version::FACTS_RULE_VERSION,
 };
 
 /// What a node knows about the time of a request, beyond the ledger's date.
@@ -12,6 +14,8 @@ use crate::{
 pub struct RequestTime {
     /// For a retry, the depot's first sequence number that had not committed before the first try.
     pub first_try_sequence: Option<u64>,
+    /// The height that the client had seen before that try.
+    pub first_tried_height: Option<u64>,
     /// The depot's date, if it may not be the ledger's: a later one in a stall, or an earlier one before the start date.
     pub local_date: Option<Date>,
 }
@@ -27,6 +31,7 @@ impl QueuePreview {
     ) -> Result<EncodedEntry, PrepareError<H::Error>> {
         self.check_waybill_choice(request)?;
         let (depot, entry) = (self.depot, self.prepare_timed_entry(request, history)?);
+        let entry = self.mark_overtaken_arrival(entry, request, history)?;
         match &request.expected_lots {
             Some(expected_lots) => Ok(self.execute_entries().choose_expiry_dates(depot, entry, expected_lots)?),
             None => Ok(entry),
@@ -59,6 +64,28 @@ impl QueuePreview {
             _ => {}
         }
         self.prepare_stated_entry(request, history)
+    }
+
+    /// Returns `entry` with its acceptance date if it is a retried arrival, and a handover that the counter accepted after its
+    /// first try has run short of its goods. The lost first try has supplied that handover.
+    fn mark_overtaken_arrival<H: DepotHistory + ?Sized>(
+        &mut self,
+        entry: EncodedEntry,
+        request: &EntryRequest,
+        history: &H,
+    ) -> Result<EncodedEntry, EncodeError> {
+        // A client that does not know the time of the first try states height 0.
+        let height = history.get_request_time().first_tried_height.filter(|&height| height > 0);
+        let (depot, fields, is_offline) =
+            (self.depot, entry.decode(), request.is_offline || request.offline_tag.is_some());
+        let Some(height) = height.filter(|_| fields.is_arrival() && !is_offline) else { return Ok(entry) };
+        let (height, ledger) = (height.try_into().unwrap_or(u32::MAX), self.execute_entries());
+        let (executor, (_, movements)) = (ledger.create_executor(), ledger.predict_movements(depot, &entry));
+        if !movements.iter().any(|it| executor.has_shortage_since(depot, height, it.item, it.lot.as_ref())) {
+            return Ok(entry);
+        }
+        fields
+            .encode_with_facts(&Facts { accepted_on: Some(get_acceptance_date(ledger, history)), ..entry.get_facts() })
     }
 
     /// Returns whether `request` is a count of this moment, and a queued issue of its item still waits for its verdict.

@@ -125,4 +125,6 @@ pub(crate) struct Shortage {
     /// The height and the sequence number of the last of those handovers.
     pub height: u32,
     pub sequence: u64,
+    /// The greatest height at which the counter has accepted one of them.
+    pub base_height: u32,
 }

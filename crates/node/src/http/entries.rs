@@ -225,6 +225,9 @@ async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result
             let submission = reader.find_submission(id)?;
             let submission =
                 submission.ok_or_else(|| Problem::not_found(format!("this node has no entry with id {id:?}")))?;
+            if submission.is_accepted_above(reading.ledger.height()) {
+                return Err(Problem::unavailable(StaleReason::NotRecovered).into());
+            }
             let mut reply = describe_submission(reader, shared.config.index, submission, &reading)?;
             shared.offline_proof_key.add_proof(&mut reply);
             Ok((reading, reply))

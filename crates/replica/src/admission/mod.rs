@@ -53,7 +53,8 @@ impl Replica {
             draft.check_permission()?;
         }
         // An old catalog could make a valid request look malformed.
-        if !view.is_recovered && !draft.request.is_offline {
+        let lacks_blocks = earlier_submission.as_ref().is_some_and(|it| it.is_accepted_above(ledger.height()));
+        if !view.is_recovered && (!draft.request.is_offline || lacks_blocks) {
             return Err(StaleReason::NotRecovered.into());
         }
         if let Some(submission) = earlier_submission {
@@ -101,6 +102,8 @@ impl Replica {
                 let mut context = Context::new(view, store, clock);
                 context.request_time.first_try_sequence =
                     retry::find_first_try_sequence(attempt, view, store).map_err(AdmissionError::Store)?;
+                context.request_time.first_tried_height =
+                    context.request_time.first_try_sequence.and(*first_tried_height);
                 self.prepare_entry(&context, draft)?
             }
         };

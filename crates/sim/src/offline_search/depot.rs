@@ -52,7 +52,8 @@ impl Depot {
         let (Ok(mut boot_state), Ok(last_ticket)) = (BootState::load(&disk), disk.get_last_ticket());
         let position = DiskPosition { last_ticket, height: ledger.height() };
         let offline = OfflineState::restore(record, position);
-        boot_state.abandon_restored_scans(&ledger, offline);
+        let is_disk_current = record.is_some_and(|(_, recorded_position)| position.covers(recorded_position));
+        boot_state.abandon_restored_scans(&ledger, index, offline, is_disk_current);
         let BootState { pending_entries, is_last_sender, abandoned_tickets, .. } = boot_state;
         WriteBatch { abandoned_tickets, ..WriteBatch::default() }
             .write_to(&mut disk, &mut ledger.committee().clone())

@@ -3,7 +3,7 @@
 use rand::{Rng, seq::SliceRandom};
 use serde_json::{Value, json};
 use slotledger_http_api::Role;
-use slotledger_replica::{ClosedReason, Refusal, SubmissionState};
+use slotledger_replica::{Attempt, ClosedReason, Draft, Refusal, SubmissionState};
 
 use super::{Depot, World, create_genesis};
 
@@ -246,15 +246,48 @@ fn image_serves_no_household_twice() {
     assert!(result.is_err(), "known bug: an image serves a household again before any device has resent");
 }
 
-#[test]
-#[should_panic(expected = "known bug: an untagged delivery does not take a shortage back")]
-fn pending_delivery_that_is_retried_after_its_handovers_gives_the_physical_stock() {
+/// Loses the disk of a depot without rice that has a pending delivery of 500, of which its counter has handed over 200.
+/// Also returns the height of the delivery's first try.
+fn create_world_with_lost_delivery() -> (World, u64) {
     let mut world = World::create_running(0);
     world.reduce_stock(0);
+    let first_tried_height = world.depots[0].view.ledger.height();
     world.submit_request(0, create_receipt(500)).unwrap();
     world.start_outage();
     world.submit_request(0, create_offline_issue(0, 200)).unwrap();
     world.lose_disk();
+    (world, first_tried_height)
+}
+
+#[test]
+fn pending_delivery_that_is_retried_after_its_handovers_gives_the_physical_stock() {
+    for is_handover_committed in [false, true] {
+        let (mut world, first_tried_height) = create_world_with_lost_delivery();
+        let (recovered_height, clock) = (world.depots[0].view.ledger.height(), world.get_clock());
+        for (id, entry) in std::mem::take(&mut world.sites[0].kept_entries) {
+            world.depots[0].submit_request(&id, entry, Role::Clerk, clock).unwrap();
+        }
+        // The first two deliveries have supplied no handover.
+        for (quantity, height, stock) in [(30, recovered_height, 30), (40, 0, 70), (500, first_tried_height, 370)] {
+            if is_handover_committed {
+                world.drain_queues();
+            }
+            let draft =
+                Draft::new(serde_json::from_value(create_receipt(quantity)).unwrap(), "amina".into(), Role::Clerk);
+            let (attempt, clock) = (Attempt::new(quantity.to_string(), Some(height), draft), world.get_clock());
+            world.depots[0].submit_attempt(&attempt, clock).unwrap();
+            if is_handover_committed || quantity == 500 {
+                world.drain_queues();
+                assert_eq!(world.get_ledger().get_stock(0, 0), stock);
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: an untagged delivery does not take a shortage back")]
+fn lost_delivery_that_is_entered_anew_after_its_handovers_gives_the_physical_stock() {
+    let (mut world, _) = create_world_with_lost_delivery();
     world.drain_queues();
     world.submit_request(0, create_receipt(500)).unwrap();
     world.drain_queues();
@@ -277,4 +310,17 @@ fn household_of_another_depot_is_served_while_resends_are_awaited() {
         world.submit_request(0, json!({"kind": "issue", "item": "rice", "quantity": 1, "household": card})).is_ok()
     };
     assert_eq!([23, 0, 1, 99].map(is_accepted), [true, false, false, false]);
+}
+
+#[test]
+fn restart_keeps_the_scan_of_a_visitor_while_resends_are_awaited() {
+    let mut world = World::create_running(0);
+    world.apply_operation(json!({"update": {"set_collection": {"policy": "any_depot"}}}));
+    world.lose_disk();
+    let stock = world.get_ledger().get_stock(0, 0);
+    world.submit_request(0, json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 23})).unwrap();
+    world.restart_with_intact_disk();
+    assert!(world.depots[0].replica.offline.awaits_resend);
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), stock - 1);
 }
