@@ -24,8 +24,7 @@ Liars get a small grant in every idle round. A remote node's only gateway can mo
 
 **Not enough.** A threshold of 2 or 6 gateways left depots with 3 to 12 without a backbone.
 
-**Open.** Up to one seed of the search in a hundred still fails. Most have a bare quorum or one gateway under burst loss, and are late.
-In one, a depot of five with a dead link to the only coordinator never got a large operation through; that also fails without these fixes, and was not traced.
+**Open.** Three of 350 further seeds of the search still failed; [bug-single-dead-link.md](bug-single-dead-link.md) goes on from there.
 A depot with 13 to `f` links gets no backbone: with 14 of 60, entries waited 108 s. One or two gateways in a ring of 100 to 150 serve a lone depot
 only minutes after a cold start. A depot three hops from the others never commits, because a backbone has a gateway and a head only.
 If the quorum of a wave needs depots with lost disks, it still waits for new keys: they may have voted, for all that they can know.

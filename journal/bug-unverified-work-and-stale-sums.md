@@ -5,9 +5,12 @@
 **Signatures.** A voter executed a proposal's block, and then verified its batch signatures. It now verifies them first, which costs nothing.
 The test is `a_block_with_a_forged_signature_is_not_executed`. A leader can still have unsigned batches executed, because only the votes authenticate those.
 
-A served block cannot be treated alike. Its certificate signs the header's hash, whose `entries_hash` covers each entry's outcome and a salt from the state.
-Sending the header would prove that some block is committed, but not that these rows are that block. It would take a second signed hash in every vote, and no stored certificate has one.
-A forged segment costs one block's execution, because the first mismatch ends it.
+A served block is still executed first. Its certificate signs the header's hash and the state root, and a segment carries neither.
+A forged segment costs one block's execution, because the first mismatch ends it. From rule version 5, the depots' shares of work bound that block.
+
+It could be verified first, with today's certificates. The segment would need the header's hashes (160 bytes a block without the parent's) and one bit for each entry's outcome.
+The salt follows from the parent's state and the rows, so the receiver could compute `entries_hash` without executing them. That changes the frame and slows every catch-up, and was not built.
+The first guess, that it needs a second signed hash in every vote, was wrong.
 
 **Sums.** The result of a vote summation was matched to the plan by its start. A signed plan can replace a forged continuation with the same start, and
 the result then removed aggregates that the new tally did not have, which panics. It is now matched by the plan's identifier.

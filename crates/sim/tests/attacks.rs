@@ -228,6 +228,20 @@ define_deadline_tests! {
     meets_deadline_under_solicit_answers: SolicitAnswers,
 }
 
+/// Few seeds show this. A wait of over 283 s would be worse than that in `journal/catch-up-stream.md`.
+#[test]
+#[should_panic(expected = "known bug: a flood delays entries by over three minutes")]
+fn flood_delays_entries_by_at_most_three_minutes() {
+    for seed in 52..92 {
+        let Attack { scenario, record } = Attack::play(create_strategy_faults(Strategy::Flood), 283.0, seed);
+        let max_s = Figures::compute(&scenario, &record, &Selection::default()).latency_s.max;
+        assert!(
+            max_s <= MAX_LATENCY_S,
+            "known bug: a flood delays entries by over three minutes: seed {seed}, {max_s} s"
+        );
+    }
+}
+
 /// The victims complain within 19 s and an owner rotation, and the term then ends at an age of 43 s (rules C2 and C3).
 #[test]
 fn complaints_end_the_term_of_a_leader_that_eclipses_depots() {

@@ -138,9 +138,8 @@ fn entries_meet_the_deadline_under_common_loss_with_49_nodes_down() {
     }
 }
 
-/// A miss would be rare, so this plays many seeds, eight at once.
+/// A miss is rare, so this plays many seeds, eight at once. Under rule version 4, one of them took 51 s, and its cause is not fixed.
 #[test]
-#[should_panic(expected = "known bug: a rare late entry during mass restarts")]
 fn entries_meet_the_deadline_during_a_restart_per_second() {
     let shape =
         TrafficShape { skew: Skew::Zipf, max_visit_rows: 4, reshuffle_interval_s: None, ..TrafficShape::COUNTER };
@@ -159,6 +158,5 @@ fn entries_meet_the_deadline_during_a_restart_per_second() {
         });
         late_latencies_s.extend(latencies_s.into_iter().filter(|&latency_s| latency_s > DEADLINE_S));
     }
-    assert!(matches!(late_latencies_s[..], [] | [..55.0]), "the late runs take {late_latencies_s:?} s");
-    assert!(late_latencies_s.is_empty(), "known bug: a rare late entry during mass restarts: {late_latencies_s:?}");
+    assert!(late_latencies_s.is_empty(), "the late runs take {late_latencies_s:?} s");
 }

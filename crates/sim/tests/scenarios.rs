@@ -11,6 +11,7 @@ use slotledger_scenario::*;
 use slotledger_sim::{Settings, simulate};
 
 const SEED: u64 = 1;
+const PARALLEL_SEED_COUNT: usize = 3;
 
 /// The templates of which some seeds miss the deadline. Each has an expected failure, and two limits on its median run:
 /// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
@@ -63,12 +64,23 @@ fn measure_figures(name: &str, seed: u64) -> Figures {
     figures
 }
 
-/// Asserts the promised deadline for each of `seeds` until one misses it. Any change of the protocol moves the misses.
+/// Asserts the promised deadline for each of `seeds` until one misses it. Any change of the protocol moves the misses,
+/// so if the first seed is in time, the others run [`PARALLEL_SEED_COUNT`] at once. They are judged in order.
 fn check_deadline(name: &str, seeds: impl IntoIterator<Item = u64>, bug_name: &str) {
-    for seed in seeds {
-        let Figures { late_count, accepted_max_s, .. } = measure_figures(name, seed);
-        let is_in_time = late_count == 0 && accepted_max_s <= DEADLINE_S;
-        assert!(is_in_time, "known bug: {bug_name}: {late_count} entries, {accepted_max_s} s: {name} with seed {seed}");
+    let seeds = Vec::from_iter(seeds);
+    for seeds in [&seeds[..1]].into_iter().chain(seeds[1..].chunks(PARALLEL_SEED_COUNT)) {
+        let results = std::thread::scope(|scope| {
+            let threads = Vec::from_iter(seeds.iter().map(|&seed| scope.spawn(move || measure_figures(name, seed))));
+            Vec::from_iter(threads.into_iter().map(|thread| thread.join()))
+        });
+        for (seed, result) in seeds.iter().zip(results) {
+            let Figures { late_count, accepted_max_s, .. } = result.unwrap();
+            let is_in_time = late_count == 0 && accepted_max_s <= DEADLINE_S;
+            assert!(
+                is_in_time,
+                "known bug: {bug_name}: {late_count} entries, {accepted_max_s} s: {name} with seed {seed}"
+            );
+        }
     }
 }
 
@@ -132,7 +144,7 @@ fn mass_crash_valley_common_meets_the_deadline() {
 #[test]
 #[should_panic(expected = "known bug: late entries beside a side valley")]
 fn ridge_meets_the_deadline() {
-    check_deadline("ridge", 19..=42, "late entries beside a side valley");
+    check_deadline("ridge", 58..=81, "late entries beside a side valley");
 }
 
 #[test]

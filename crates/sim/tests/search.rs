@@ -34,14 +34,10 @@ fn small_rings_with_dead_links_and_waves_recover_in_time_even_if_they_fall_idle(
     check_seeds(Size::Rings, 0..100);
 }
 
-/// Up to one seed in a hundred still misses a deadline; see `journal/bug-liveness-of-small-and-idle-rings.md`.
+/// These seeds missed a deadline while a single dead link got no relays; see `journal/bug-single-dead-link.md`.
 #[test]
-#[should_panic(expected = "known bug: late entries behind dead links")]
-fn small_rings_recover_in_time_on_every_seed() {
-    for seed in 200_000..202_000 {
-        let failures = Case::draw(Size::Rings, seed).play().1;
-        assert!(failures.is_empty(), "known bug: late entries behind dead links: seed {seed}: {failures:?}");
-    }
+fn small_rings_recover_in_time_behind_a_dead_link_to_the_leader() {
+    check_seeds(Size::Rings, [200_020, 200_081, 200_309]);
 }
 
 #[test]

@@ -51,6 +51,11 @@ pub struct Peer {
 }
 
 impl Peer {
+    /// Returns whether its latest vote has come through relays, more than `offline_slots` after its last direct frame.
+    pub fn is_relayed_voter(&self, offline_slots: Slot) -> bool {
+        self.link.heard_slot().unwrap_or(0) + offline_slots < self.reputation.vote_slot()
+    }
+
     /// Returns whether an honest leader answers each of the node's requests in `slot`.
     fn is_entitled(&self, slot: Slot) -> bool {
         self.demand.unused_grant_count() == 0 && self.reputation.signing_end() <= slot && self.reputation.is_credible()

@@ -77,9 +77,8 @@ impl Node {
     fn list_relayed_voters(&self, now: LocalTime) -> NodeSet {
         let (peers, members) = (&self.grid.peers, self.chain.ledger().committee().members());
         peers.filter_nodes(if self.is_stalled(now) { NodeSet::new() } else { members }, |peer| {
-            let vote_slot = peer.reputation.vote_slot();
-            peer.link.heard_slot().unwrap_or(0) + self.timing.get_offline_slots() < vote_slot
-                && peers.rounds().count_rounds_since(GridTime::of_slot(vote_slot + 1)) <= 1
+            peer.is_relayed_voter(self.timing.get_offline_slots())
+                && peers.rounds().count_rounds_since(GridTime::of_slot(peer.reputation.vote_slot() + 1)) <= 1
         })
     }
 
