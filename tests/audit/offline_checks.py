@@ -11,9 +11,9 @@ from .workload import HOME_CARDS, list_home_cards
 def list_accepted_entries(history: History) -> dict[tuple[int, str], Json]:
     """Return by depot and id each entry that an offline counter has accepted, as its first reply had it."""
     exchanges = (each for each in history.get_successes(ENTRIES_PATH)[::-1] if each.client == OFFLINE_CLIENT)
-    return {
-        (each.node, each.reply["id"]): each.reply["entry"] for each in exchanges if "offline_tag" in each.reply["entry"]
-    }
+    entries = {(each.node, each.reply["id"]): each.reply["entry"] for each in exchanges}
+    # A closed counter accepts only a withdrawal, which then has no tag, or is a flag.
+    return {key: it for key, it in entries.items() if "offline_tag" in it or it["kind"] not in ("reverse", "flag")}
 
 
 def get_tag_number(entry: Json) -> str | None:

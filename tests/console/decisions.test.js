@@ -181,6 +181,24 @@ it("corrects wrong cards and another device's scan at the offline counter, and k
   await waitForCard(page, 11, /do not hand over.*Flagged as a wrong card/i);
 });
 
+it("keeps a paper mark that the node lacked when another device withdrew the scan", async (test) => {
+  const [page, card] = [await openCounter(test, "supervisor"), 200];
+  await cluster.commitOperation("set-household", String(card), "1");
+  await startOutage(page, [card]);
+  const reconnect = await blockRequests(page, "**/v1/**");
+  await pressCardButton(page, card, "Given on paper");
+  await waitForCard(page, card, /^… given on paper/i);
+  const [scan] = (await node.sendRequest(`entries?card=${card}`)).entries;
+  await node.sendRequest("entries", { id: "withdrawal", kind: "reverse", target_id: scan.id });
+  await endOutage();
+  reconnect();
+
+  await waitForCard(page, card, /given, but not booked.*withdrawn/i);
+  await pressCardButton(page, card, "Book it");
+  await clickButton(page.getByRole("dialog"), "Submit");
+  await waitForRations([card], [1]);
+});
+
 it("offers no Reverse beside a flag, which would only dismiss it", async (test) => {
   const page = await openAs(test, "supervisor", "Entries");
   await node.commitEntry({ kind: "flag", household: 3 });
@@ -217,6 +235,7 @@ it("books a scan that is marked as given after midnight under its own date, so i
   await pressCardButton(page, 13, "Given on paper");
   await node.stateDate(addDays(date, 1));
   await advanceDeviceClock(page, DAY_MS);
+  // Playwright's clock restarts `Event.timeStamp` at 0, so without a reload the next press would count as a double tap.
   await page.reload();
   await openOfflineCounter(page);
   await pressCardButton(page, 13, "Mark as given");

@@ -26,6 +26,7 @@ import {
 import { DAY_MS } from "./format.js";
 import { describeError, startPolling } from "./polling.js";
 import { isFinal, isKept } from "./queue.js";
+import { convertToFinalChanges } from "./revalidation.js";
 import { isOutage } from "./status-text.js";
 
 /** @import { Question } from "./question.js" */
@@ -212,7 +213,7 @@ export class Delivery extends EventTarget {
   async #followDecisions() {
     for (const entry of this.#queue.entries) {
       const scan = this.#queue.entries.find(({ id }) => id === getDecidedId(entry.request));
-      if (scan && entry.submission) await this.#endScan(scan, entry);
+      if (scan && entry.submission && entry.state !== "unknown") await this.#endScan(scan, entry);
       else if (scan && isFinal(entry))
         await this.#queue.updateEntry(scan.id, () => ({ decisionRefusal: entry.reason }));
       if (entry.isCleared && isFinal(entry)) await this.#queue.removeEntry(entry.id);
@@ -238,13 +239,16 @@ export class Delivery extends EventTarget {
   /** Tells the node which of the scans that it has accepted were given on paper, so that no other device hands them over. */
   async #reportPaperHandovers() {
     for (const { id, state, isGivenOnPaper, isPaperReported, isAdopted } of this.#queue.entries) {
-      if (!isGivenOnPaper || isPaperReported || isAdopted || !["pending", "applied"].includes(state)) continue;
+      const isAnswered = isPaperReported !== undefined;
+      if (!isGivenOnPaper || isAnswered || isAdopted || !["pending", "applied"].includes(state)) continue;
+      let isAccepted = true;
       try {
         await this.#api.markAsGiven(id);
       } catch (error) {
         if (!hasStatus(error, ...FINAL_REFUSAL_STATUSES)) throw error;
+        isAccepted = false;
       }
-      await this.#queue.updateEntry(id, () => ({ isPaperReported: true }));
+      await this.#queue.updateEntry(id, () => ({ isPaperReported: isAccepted }));
     }
   }
 
@@ -459,7 +463,12 @@ export class Delivery extends EventTarget {
     const lostTry = await this.#findLostTry(entry.id, submission);
     // Another device may have made an equal issue, and handed the goods over.
     const adoption = lostTry && { isAdopted: true, isRescanned: isIssue(entry.request) };
-    await this.#updateOpenEntry(entry.id, { ...convertToChanges(lostTry ?? submission), ...adoption });
+    const changes = { ...convertToChanges(lostTry ?? submission), ...adoption };
+    // A scan that its withdrawal has reversed ends as if this device had seen that withdrawal in time.
+    const handover = submission.decision && submission.handover;
+    await this.#queue.updateEntry(entry.id, (stored) =>
+      isFinal(stored) ? null : { ...changes, ...(handover && convertToFinalChanges(stored, handover)) },
+    );
   }
 
   /**

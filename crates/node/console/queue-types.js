@@ -39,7 +39,7 @@
  * @property {DistinctFrom} [earlierIssues] All the issues that an adopted scan would have repeated.
  * @property {boolean} [wasDelayed] Whether the issue waited through an outage, in which clerks use tally sheets.
  * @property {boolean} [isGivenOnPaper] Whether the clerk has handed the goods over without a verdict.
- * @property {boolean} [isPaperReported] Whether the node has been told that.
+ * @property {boolean} [isPaperReported] Whether the node has accepted that mark. It is absent until the node answers.
  * @property {string} [decisionRefusal] Why the node has refused to withdraw or replace this scan.
  * @property {string} [tabId] The tab in which the card was scanned.
  * @property {string[]} [repeatingTabIds] The other tabs in which it was scanned again.

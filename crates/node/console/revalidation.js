@@ -24,13 +24,16 @@ function needsChecks({ state, request, submission, isCleared }) {
 }
 
 /**
+ * @param {QueueEntry} entry
  * @param {Handover} handover
  * @returns {Partial<QueueEntry> | null} What the entry must remember, because no later verdict takes it back.
  */
-function convertToFinalChanges({ code, reason }) {
+export function convertToFinalChanges(entry, { code, reason }) {
   if (code === "reversed") return { state: "reversed", reason: formatSentence(reason) };
+  // Whoever has withdrawn the scan did not know of a mark that the node lacks, so its goods must still be booked.
+  const isGivenOnPaper = Boolean(entry.isGivenOnPaper && !entry.isPaperReported);
   return ["withdrawn", "served_offline"].includes(code)
-    ? { state: "refused", reason: formatSentence(reason), isGivenOnPaper: false, wasDelayed: false }
+    ? { state: "refused", reason: formatSentence(reason), isGivenOnPaper, wasDelayed: false }
     : null;
 }
 
@@ -126,12 +129,12 @@ export class Revalidation extends EventTarget {
       committedEntries.map(({ submission }) => Number(submission?.sequence)),
     );
     const handovers = [...reply.by_id, ...reply.by_sequence];
-    for (const [index, { id, rescanCount }] of [...otherEntries, ...committedEntries].entries()) {
-      const handover = handovers[index];
+    for (const [index, entry] of [...otherEntries, ...committedEntries].entries()) {
+      const [{ id, rescanCount }, handover] = [entry, handovers[index]];
       if (!handover) continue;
       this.#checks.set(id, { handover, unixMs, rescanCount });
-      const changes = convertToFinalChanges(handover);
-      if (changes) await this.#queue.updateEntry(id, () => changes);
+      if (convertToFinalChanges(entry, handover))
+        await this.#queue.updateEntry(id, (stored) => convertToFinalChanges(stored, handover));
     }
   }
 }

@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 
 use crate::{
     Card, Date, Ledger,
-    state::{Flag, SuspendedDepot, UndoRecord},
+    state::{DepotRecord, Flag, SuspendedDepot, UndoRecord},
 };
 
 /// Whether a depot takes part in the ledger.
@@ -107,6 +107,12 @@ impl Ledger {
     /// Returns whether the state still records how to undo `depot`'s entry `sequence`, or what reversed it.
     pub fn has_undo_record(&self, depot: NodeIndex, sequence: u64) -> bool {
         self.state.get::<UndoRecord>((depot, sequence)).is_some()
+    }
+
+    /// Returns whether `depot`'s entry `sequence` precedes every record of its undo log, so that nothing can reverse it.
+    pub fn is_undo_record_evicted(&self, depot: NodeIndex, sequence: u64) -> bool {
+        let log_start = self.state.get::<DepotRecord>(depot).map_or(0, |record| record.undo_log_start);
+        log_start > 0 && sequence <= log_start && !self.has_undo_record(depot, sequence)
     }
 
     /// Returns the entry that reversed `depot`'s entry `sequence`, while that is among the depot's last 2,000 or so.

@@ -153,6 +153,8 @@ fn node_that_is_cut_off_refuses_or_marks_reads_of_the_state_and_still_queues_ent
     }
     node.send_request("POST", "/v1/predictions", CLERK, &create_issue(1).to_string()).assert_problem(503, "cut off");
     assert_eq!(node.send_get("/v1/catalog").json["stale"], true);
+    let reply = node.send_request("POST", "/v1/handovers?allow_stale=true", CLERK, r#"{"ids": ["before"]}"#).json;
+    assert_eq!(reply["by_id"][0]["code"], "unchecked");
     assert_eq!(cluster.submit_issue("during", 2, 0, None).status, 202);
     for path in ["/v1/entries", "/v1/entries/during", &format!("/v1/blocks/{height}")] {
         assert_eq!(node.send_get(path).json["stale"], false, "{path}");

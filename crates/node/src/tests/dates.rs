@@ -212,6 +212,7 @@ fn issue_that_committed_before_midnight_names_its_expired_lot_before_the_ledger_
     let entries = list_entries();
     assert_eq!([&entries[0]["outcome"], &entries[0]["date"]], [&json!("applied"), &json!(start_date)]);
     assert_eq!([0, 1, 2, 3].map(|index| entries[index]["expired_lot"].as_str()), [Some("SHORT"), None, None, None]);
+    assert_eq!(entries[0]["handover"]["code"], "lot_blocked");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use slotledger_ledger::{
 
 use super::attempt::{Attempt, Context, Draft};
 use super::counts;
-use super::retry::{Admitted, hash_request};
+use super::retry::{Admitted, find_lost_try, hash_request};
 use crate::calendar::HostClock;
 use crate::queue::NewSubmission;
 use crate::records::{AcceptedAt, ScanDecision, Submission, SubmissionContext, SubmissionState};
@@ -43,7 +43,9 @@ impl Replica {
             if target_id.is_some() && submission.decision.as_ref().map(|it| &it.target_id) == target_id {
                 return Ok(Admitted::Submission(submission.ticket));
             }
-        } else if get_bound_depot(id).is_none_or(|depot| depot == view.depot) {
+        } else if get_bound_depot(id).is_none_or(|depot| depot == view.depot)
+            && !self.may_repeat_lost_handover(view, store, attempt).map_err(AdmissionError::Store)?
+        {
             let (context, mut submissions) = (Context::new(view, store, clock), Vec::new());
             let result = match (target_id, &draft.replaces_id) {
                 (Some(target_id), _) => Some(self.admit_withdrawal(&context, attempt, target_id, &mut submissions)),
@@ -110,6 +112,17 @@ impl Replica {
         });
         self.queue.remove_submissions(&submissions);
         result
+    }
+
+    /// Returns whether `attempt` is a replacement or a paper handover that may have committed from a lost disk. No refusal of
+    /// it would be true, and [`Self::admit_request`] answers it without sending it.
+    fn may_repeat_lost_handover<S: Store>(&self, view: &View, store: &S, attempt: &Attempt) -> Result<bool, S::Error> {
+        let Draft { request, replaces_id, .. } = &attempt.draft;
+        let is_handover = replaces_id.is_some() && request.household.is_some() || get_given_date(request).is_some();
+        Ok(is_handover
+            && request.offline_tag.is_none()
+            && (!view.is_recovered && !request.is_offline
+                || find_lost_try(attempt, &self.item_history, view, store)? > attempt.first_tried_height))
     }
 
     /// Refuses a new entry that names a sequence number which another entry may still get. Returns the result for a scan
@@ -243,6 +256,9 @@ impl Replica {
             Some(Decision { kind: DecisionKind::Given, withdrawal_id: None, .. }) if kind == DecisionKind::Given => {}
             Some(_) => return Err(create_decided_refusal(scan_id).into()),
         }
+        if kind == DecisionKind::Given && !matches!(scan.state, SubmissionState::Committed(_, Outcome::Rejected(_))) {
+            self.check_reversible(context, &scan)?;
+        }
         let withdrawal_id = format!("{scan_id}-withdrawal");
         if self.find_submission(context.view, context.store, &withdrawal_id).map_err(AdmissionError::Store)?.is_some() {
             return Err(Refusal::OtherContent(withdrawal_id).into());
@@ -253,6 +269,21 @@ impl Replica {
         let decision = ScanDecision { replacement_id: Some(id.into()), ..ScanDecision::new(scan_id, kind) };
         self.collect_entry(context, (&withdrawal_id, &withdrawal_draft), entry, decision, submissions)?;
         Ok(scan)
+    }
+
+    /// Refuses if the ledger would reject the withdrawal of `scan` as too late, since its replacement would still apply.
+    fn check_reversible<S: Store>(
+        &mut self,
+        &Context { view, store, depot, .. }: &Context<S>,
+        scan: &Submission,
+    ) -> AdmissionResult<(), S> {
+        let ledger = self.queue.get_preview(view, store).map_err(AdmissionError::Store)?.execute_entries();
+        let sequence = scan.get_sequence().or(scan.context.accepted_at.map(|accepted_at| accepted_at.sequence));
+        if sequence.is_some_and(|sequence| ledger.is_undo_record_evicted(depot, sequence)) {
+            let message = "the scan is too old to be reversed, so it still books these goods; do not enter them again";
+            return Err(Refusal::Contradiction(message.into()).into());
+        }
+        Ok(())
     }
 
     /// Returns the household's issue with `id`, and the decision about it so far.

@@ -447,8 +447,13 @@ impl Comparison<'_> {
         if other.len() > MAX_LISTED_COUNT {
             sentences.push(format!("{} more entries have other quantities.", other.len() - MAX_LISTED_COUNT));
         }
-        let replaced_id =
-            if let [(candidate, earlier)] = matches { find_replaced_id(event, candidate, earlier) } else { None };
+        let is_too_old = |scan: &Candidate| {
+            scan.submission.get_sequence().is_some_and(|it| ledger.is_undo_record_evicted(self.view.depot, it))
+        };
+        let replaced_id = match matches {
+            [(candidate, earlier)] if !is_too_old(candidate) => find_replaced_id(event, candidate, earlier),
+            _ => None,
+        };
         sentences.extend(replaced_id.map(|_| format!("This row has {}.", event.describe_content())));
         let mut question = create_question(event, sentences.join(" "), &distinct_from);
         let create_answer = |id| Answer::new("Same handover: book this row instead", json!({"replaces_id": id}));

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use slotledger_http_api::Role;
+use slotledger_replica::{Attempt, Draft, Refusal, SubmissionState};
 
 use super::{Backup, Depot, HOUSEHOLD_COUNT, OPENING_STOCK, World, create_genesis};
 
@@ -38,6 +39,17 @@ impl World {
         replica.open_offline_counter(view, clock).unwrap();
         world.submit_request(0, json!({"kind": "reverse", "target_id": scan_id, "is_offline": true})).unwrap();
         (world, backup)
+    }
+
+    /// Returns a world that allows late issues, and the row of [`create_issue`].
+    fn create_with_tally_row() -> (Self, Value) {
+        let (mut world, mut row) = (Self::new(&create_genesis(), 0), create_issue());
+        world.start_day(0);
+        assert!(world.apply_operation(json!({"update": {"set_late_issues": {}}})));
+        assert!(world.apply_operation(json!({"update": {"set_collection": {"policy": "any_depot"}}})));
+        world.drain_queues();
+        (row["kind"], row["issued_on"]) = (json!("late_issue"), json!(world.get_ledger().date()));
+        (world, row)
     }
 
     fn replace_disk(&mut self) {
@@ -141,4 +153,40 @@ fn withdrawal_reverses_its_scan_after_thousands_of_other_entries() {
     }
     let stock = world.get_ledger().get_stock(0, 0);
     assert_eq!(stock, OPENING_STOCK - DISTANT_ENTRY_COUNT, "known bug: a distant withdrawal leaves its scan booked");
+}
+
+#[test]
+fn row_does_not_replace_a_scan_that_is_too_old_to_be_reversed() {
+    let (mut world, mut row) = World::create_with_tally_row();
+    let (old_id, _) = world.submit_request(0, create_issue()).unwrap();
+    for index in 0..DISTANT_ENTRY_COUNT {
+        world.submit_request(0, json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 3})).unwrap();
+        if index % 100 == 0 {
+            world.drain_queues();
+        }
+    }
+    let (recent_id, _) = world.submit_request(0, create_issue()).unwrap();
+    world.drain_queues();
+    let stock = world.get_ledger().get_stock(0, 0);
+    row["replaces_id"] = json!(old_id);
+    let result = world.submit_request(0, row.clone());
+    assert!(matches!(&result, Err(Refusal::Contradiction(text)) if text.contains("too old")), "{result:?}");
+    row["replaces_id"] = json!(recent_id);
+    world.submit_request(0, row).unwrap();
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), stock);
+}
+
+#[test]
+fn retry_of_a_replacing_row_that_committed_from_a_lost_disk_is_unknown() {
+    let (mut world, mut row) = World::create_with_tally_row();
+    let (scan_id, _) = world.submit_request(0, create_issue()).unwrap();
+    let (first_tried_height, request) = (world.get_ledger().height(), serde_json::from_value(row.clone()).unwrap());
+    row["replaces_id"] = json!(scan_id);
+    let (id, _) = world.submit_request(0, row).unwrap();
+    world.drain_queues();
+    world.replace_disk();
+    let draft = Draft { replaces_id: Some(scan_id), ..Draft::new(request, "amina".into(), Role::Supervisor) };
+    let (attempt, clock) = (Attempt::new(id, Some(first_tried_height), draft), world.get_clock());
+    assert_eq!(world.depots[0].submit_attempt(&attempt, clock).unwrap().unwrap().state, SubmissionState::Unknown);
 }
