@@ -13,7 +13,7 @@ use slotledger_sim::{Settings, simulate};
 const SEED: u64 = 1;
 const PARALLEL_SEED_COUNT: usize = 3;
 
-/// The templates of which some seeds miss the deadline. Each has an expected failure, and two limits on its median run:
+/// The templates of which some seeds miss the deadline. Each has a test of the deadline, and two limits on its median run:
 /// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
 const LATE_LIMITS: [(&str, f64, f64); 15] = [
     ("babble_aimed", 2.0, 70.0),
@@ -105,8 +105,8 @@ fn proposer_hunt_meets_the_deadline() {
     check_deadline("proposer_hunt", 1..=12, "late entries under attack");
 }
 
+/// Some seeds missed the deadline under rule version 4, and their cause is not fixed.
 #[test]
-#[should_panic(expected = "known bug: late entries under attack")]
 fn babble_aimed_meets_the_deadline() {
     check_deadline("babble_aimed", 1..=12, "late entries under attack");
 }
@@ -114,13 +114,13 @@ fn babble_aimed_meets_the_deadline() {
 #[test]
 #[should_panic(expected = "known bug: late entries under attack")]
 fn counter_mixed_meets_the_deadline() {
-    check_deadline("counter_mixed", 1..=24, "late entries under attack");
+    check_deadline("counter_mixed", (16..=24).chain(1..16), "late entries under attack");
 }
 
 #[test]
 #[should_panic(expected = "known bug: late entries under attack")]
 fn eclipse_meets_the_deadline() {
-    check_deadline("eclipse", 1..=24, "late entries under attack");
+    check_deadline("eclipse", (11..=24).chain(1..11), "late entries under attack");
 }
 
 #[test]
@@ -150,7 +150,7 @@ fn ridge_meets_the_deadline() {
 #[test]
 #[should_panic(expected = "known bug: late entries under attack")]
 fn mixed_meets_the_deadline() {
-    check_deadline("mixed", 1..=24, "late entries under attack");
+    check_deadline("mixed", (16..=24).chain(1..16), "late entries under attack");
 }
 
 #[test]
