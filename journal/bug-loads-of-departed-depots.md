@@ -8,3 +8,9 @@ A rule that ignores the answer leaves 500 kg too much in the first run. So only 
 
 **After `move-stock`, the return waits for a count at the destination.** The load is then in a member's stock. Taking it from there on the sender's word would give the false answer above power over a member.
 Booking the return without that shows the goods at two depots until the count. The refusal is the only one of the three that gives no wrong stock, and it names the count that ends it.
+
+## Second reading
+
+A model acting as second reader agrees that no rule can tell the two runs apart. Both arguments assume that the sender is the only witness, so they do not show that no fix exists.
+Officers are trusted, and already state a fact about a count in `move-stock`. With their statement about the load, the first bug would need a false officers' quorum, and the second return need not wait.
+That needs a new operation, which nobody has tried. The first harm also reaches a member: `move-stock` then moves too little, until the destination counts.

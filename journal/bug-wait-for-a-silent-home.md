@@ -12,3 +12,6 @@ Found by a model acting as tester, and by review.
 The persons who have left a silent home still wait; `moved_household_collects_while_its_former_home_is_silent` is expected to fail.
 Under `home_depot` no rule can avoid that. Take two runs in which the former home hears nothing after the move: in one it serves the persons offline, and in the other it does not.
 Every other node has the same inputs in both. If the new home serves them in the second run, it does so in the first, and they collect twice. Officers who prefer that risk can choose `any_depot`.
+
+A model acting as second reader agrees. The argument covers each period that the former home can still serve, and the wait ends with the last of those.
+Serving the persons and deferring a second ration would replace the promise of `home_depot` by that of `any_depot`.

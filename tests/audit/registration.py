@@ -97,6 +97,14 @@ class ModelRegister:
             if (excess := self.compute_excess(each, item) - old_excesses[each, item]) > 0 and self.get_stage_size(each):
                 self.overdraws[self.get_stage_start(each)][item] += excess
 
+    def release_overdraws(self, change: Change) -> None:
+        """Charge the persons of a new card with its overdraws, as far as their limit bears those."""
+        stage = (change.target, None)
+        overdraws = self.overdraws[self.get_stage_start(stage if change.source is None else (change.target, change))]
+        for item in list(+overdraws):
+            remaining_quantity = self.limits[item] * self.get_stage_size(stage) - self.compute_stage_usage(stage, item)
+            overdraws[item] -= min(overdraws[item], max(remaining_quantity, 0))
+
     def remove_issue(self, card: int, position: Position) -> None:
         """Refund an issue, and lower each overdraw by what that has freed in its stage."""
         items = self.issues[card][position].keys() & self.limits.keys()
@@ -222,6 +230,8 @@ class ModelRegister:
             self.reopened_cards.add(target)
             self.former_sizes.pop(target, None)
         self.provisional_changes[position] = self.move_persons(Change(source, target, size, is_new_card))
+        if is_new_card and self.rule_version >= 5:
+            self.release_overdraws(self.provisional_changes[position])
         return True
 
     def move_persons(self, change: Change) -> Change:

@@ -5,13 +5,13 @@ use super::{
     tags::{SUBTAG_HOUSEHOLD, write_subtag},
 };
 use crate::{
-    Card, CardNumber, Catalog, DecodeError, EncodeError, EntryKind, EntryRequest, MAX_CARD_NUMBER, Rejection,
+    Card, CardNumber, Catalog, Date, DecodeError, EncodeError, EntryKind, EntryRequest, MAX_CARD_NUMBER, Rejection,
     RequestError,
     fields::{CARD_ORDER, FieldReader, FieldWriter, check_card, read_card, write_card},
     request::FindCard,
     rules::Executor,
     state::{
-        CardRecord, ChangeId, DailyChangeCount, Household, HouseholdStatus, MemberChange, ProvisionalChange,
+        CardRecord, ChangeId, DailyChangeCount, Household, HouseholdStatus, MemberChange, Overdraws, ProvisionalChange,
         ReopenedCard, SizeChanges, UndoRecord,
     },
 };
@@ -209,6 +209,9 @@ impl Executor<'_> {
         }
         if self.increment_daily_change_count() > policy.daily_count {
             return Err(Rejection::DailyRegistrationLimit(policy.daily_count));
+        }
+        if is_new_card && self.transaction.get_size::<Overdraws>(target) > 0 {
+            self.release_overdraws(target, None, Date::default());
         }
         self.append_undo_record(&UndoRecord::MemberChange { id, is_undone: false });
         Ok(())

@@ -270,7 +270,8 @@ impl Executor<'_> {
                 activity.household_count = activity.household_count.saturating_sub(1);
                 self.transaction.put(self.depot, &activity);
             }
-            self.put_household(card, household);
+            self.put_household(card, household.clone());
+            lines.iter().for_each(|line| self.release_later_overdraws(&household, line.item, *date));
         }
     }
 }

@@ -187,6 +187,13 @@ impl Executor<'_> {
         }
     }
 
+    /// Returns how many applied operations with the effective `date` have set `setting`.
+    pub(super) fn count_dated_changes(&self, setting: &Setting, date: Date) -> usize {
+        let height = Proposal::encode_effective_date(date);
+        let records = self.transaction.scan::<AppliedProposal>((height, 0)..=(height, u32::MAX));
+        records.filter(|(_, record)| record.old_values.iter().any(|(other, _)| other == setting)).count()
+    }
+
     fn scan_applied_proposals(&self, first_height: u64) -> impl Iterator<Item = ((u64, u32), AppliedProposal)> {
         self.transaction.scan((first_height, 0)..=(u64::MAX, u32::MAX))
     }

@@ -206,7 +206,9 @@ impl Executor<'_> {
     }
 
     pub(super) fn set_register_required(&mut self, is_required: bool) {
-        if is_required && !self.globals.is_register_required && self.has_version_5_rules() && self.height > 0 {
+        // A register that only a wrong date has made optional was required all along.
+        let was_optional = !self.globals.is_register_required && !self.is_restoring_setting;
+        if is_required && was_optional && self.has_version_5_rules() && self.height > 0 {
             self.transaction
                 .put((), &RegisterRequirement { date: self.globals.date, epoch: self.settings.get_epoch() });
         }
@@ -249,7 +251,9 @@ impl Executor<'_> {
             self.delete_overdraws(&household, item);
             self.clear_usage(&mut household, item, allowance.period.start);
         }
+        let first_card = household.first_card;
         self.put_household(id, household);
+        first_card.into_iter().for_each(|card| self.release_overdraws(card, Some(item), self.globals.date));
         Ok(())
     }
 

@@ -49,19 +49,20 @@ impl Executor<'_> {
         let mut is_changed = !charged_cards.is_empty();
         for card in charged_cards {
             if let Some(mut household) = self.get_household(card) {
+                // By item, the first date of a refunded collection.
+                let mut first_dates = BTreeMap::new();
                 for index in 0..household.usages.len() {
                     let usage = household.usages[index];
                     if self.is_usage_in_scope(scope, &usage) {
                         let old_household = household.clone();
                         household.usages[index].quantity = 0;
-                        self.refund_overdraws(
-                            [&old_household, &household],
-                            usage.item,
-                            self.settings.correct_date(&usage),
-                        );
+                        let date = self.settings.correct_date(&usage);
+                        self.refund_overdraws([&old_household, &household], usage.item, date);
+                        first_dates.entry(usage.item).and_modify(|it| *it = date.min(*it)).or_insert(date);
                     }
                 }
-                self.put_household(card, household);
+                self.put_household(card, household.clone());
+                first_dates.into_iter().for_each(|(item, date)| self.release_later_overdraws(&household, item, date));
             }
         }
         if self.has_version_3_rules() {

@@ -1,6 +1,6 @@
 //! The records of the offline counter. A household is named by its first card.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -98,7 +98,7 @@ pub(crate) struct Overdraws(pub Vec<Overdraw>);
 pub(crate) struct Overdraw {
     pub item: ItemIndex,
     pub quantity: u64,
-    /// The first date of the period that was overdrawn.
+    /// A date in the period that was overdrawn: its first, or from rule version 5 that of the handover.
     pub period_start: Date,
     /// The first date of the period against which it counts.
     pub due_date: Date,
@@ -107,6 +107,11 @@ pub(crate) struct Overdraw {
 }
 
 impl Overdraw {
+    /// Returns whether it has overdrawn `item` in `period`, between the moves that `change_ids` span.
+    pub fn is_within(&self, item: ItemIndex, period: &Range<Date>, change_ids: &RangeInclusive<ChangeId>) -> bool {
+        self.item == item && period.contains(&self.period_start) && change_ids.contains(&self.first_change_id)
+    }
+
     /// Returns what the overdraw adds to the used allowance of `period`: it leaves one period and enters another.
     pub fn get_charge(&self, period: &Range<Date>) -> i128 {
         i128::from(self.quantity)

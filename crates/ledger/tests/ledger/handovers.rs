@@ -163,6 +163,145 @@ fn excess_that_officers_then_allow_stays_in_its_period() {
     }
 }
 
+/// Asserts that the `cards` have `expected_remaining` kg of rice, now and in the next period, whether `paper` is booked before
+/// or after `change`.
+fn assert_booking_order_is_irrelevant<const N: usize>(
+    valley: &Valley,
+    paper: Value,
+    change: impl Fn(&mut Valley),
+    cards: [u64; N],
+    expected_remaining: [[u64; N]; 2],
+) {
+    for is_paper_first in [false, true] {
+        let mut valley = valley.clone();
+        for is_paper in [is_paper_first, !is_paper_first] {
+            if is_paper { _ = valley.apply_request(HOME_DEPOT, paper.clone()) } else { change(&mut valley) }
+        }
+        let remaining = valley.list_remaining("rice", cards);
+        valley.fixture.advance_days(30);
+        assert_eq!([remaining, valley.list_remaining("rice", cards)], expected_remaining, "{is_paper_first}");
+    }
+}
+
+#[test]
+fn paper_of_an_unregistered_card_counts_for_the_persons_who_then_get_it() {
+    let registration = json!({"kind": "register", "household": 3, "size": 4});
+    let cases = [(&registration, 0, 0), (&create_split(1, 3, 4), 0, 0), (&registration, 30, 200)];
+    for (request, day_count, expected_remaining) in cases {
+        let mut valley = create_valley();
+        valley.fixture.apply_operation(json!({"set_register_required": false}));
+        valley.fixture.advance_days(day_count);
+        let paper = valley.create_paper_issue(3, 200, day_count.saturating_sub(1));
+        let open_card = |valley: &mut Valley| _ = valley.apply_request(HOME_DEPOT, request.clone());
+        assert_booking_order_is_irrelevant(&valley, paper.clone(), open_card, [3], [[expected_remaining], [200]]);
+        open_card(&mut valley);
+        valley.queue_request(HOME_DEPOT, paper);
+        assert_eq!(list_markers(&valley.commit_queue(HOME_DEPOT)), []);
+    }
+}
+
+#[test]
+fn higher_limit_after_a_split_releases_an_excess_from_before_it() {
+    let mut valley = create_valley();
+    valley.fixture.advance_days(1);
+    let raise_limit = |valley: &mut Valley| {
+        valley.apply_request(HOME_DEPOT, create_split(1, 3, 4));
+        valley
+            .fixture
+            .apply_operation(json!({"set_ration": {"item": "rice", "household_limit": 100, "period_days": 30}}));
+    };
+    let paper = valley.create_paper_issue(1, 600, 0);
+    assert_booking_order_is_irrelevant(&valley, paper, raise_limit, [1, 3], [[0, 0], [200, 400]]);
+}
+
+#[test]
+fn restored_allowance_releases_the_excess_of_persons_who_have_left() {
+    let mut valley = create_valley();
+    valley.apply_request(HOME_DEPOT, create_issue(1, 300));
+    valley.apply_request(HOME_DEPOT, create_split(1, 3, 4));
+    let restore_allowance =
+        |valley: &mut Valley| valley.fixture.apply_operation(json!({"restore_allowance": {"card": 1, "item": "rice"}}));
+    let paper = valley.create_paper_issue(3, 200, 0);
+    assert_booking_order_is_irrelevant(&valley, paper, restore_allowance, [1, 3], [[100, 0], [100, 200]]);
+}
+
+#[test]
+fn refund_of_an_excess_releases_the_one_that_it_caused_in_the_next_period() {
+    for is_reversal in [true, false] {
+        let mut valley = create_valley();
+        valley.apply_request(HOME_DEPOT, create_issue(2, 100));
+        let sequence = valley.apply_request(OTHER_DEPOT, valley.create_paper_issue(2, 100, 0));
+        valley.fixture.advance_days(30);
+        let undoing = json!({"undo_depots": {"depots": [OTHER_DEPOT], "since": valley.fixture.get_date(0)}});
+        let refund_duplicate = |valley: &mut Valley| match is_reversal {
+            true => _ = valley.apply_request(OTHER_DEPOT, create_reverse(sequence)),
+            false => valley.fixture.apply_operation(undoing.clone()),
+        };
+        let paper = valley.create_paper_issue(2, 100, 30);
+        assert_booking_order_is_irrelevant(&valley, paper, refund_duplicate, [2], [[0], [100]]);
+    }
+}
+
+#[test]
+fn excess_counts_once_after_a_change_of_the_period() {
+    let mut valley = create_valley();
+    valley.fixture.advance_days(31);
+    let change_period = |valley: &mut Valley| {
+        valley
+            .fixture
+            .apply_operation(json!({"set_ration": {"item": "rice", "household_limit": 100, "period_days": 31}}));
+    };
+    assert_booking_order_is_irrelevant(
+        &valley,
+        valley.create_paper_issue(2, 150, 31),
+        change_period,
+        [2],
+        [[50], [50]],
+    );
+}
+
+#[test]
+fn scheduled_size_or_limit_governs_the_paper_of_its_first_date() {
+    let changes = [
+        json!({"update": {"register_households": {"card": 2, "size": 1}}}),
+        json!({"set_ration": {"item": "rice", "household_limit": 25, "period_days": 30}}),
+    ];
+    for change in changes {
+        let mut valley = create_valley();
+        valley.fixture.schedule_operation(30, change);
+        valley.fixture.advance_days(30);
+        valley.apply_request(OTHER_DEPOT, create_issue(2, 50));
+        for (quantity, day_index, expected_markers) in [(100, 29, vec![]), (50, 30, vec![MovementKind::OverAllowance])]
+        {
+            valley.queue_request(HOME_DEPOT, valley.create_paper_issue(2, quantity, day_index));
+            assert_eq!(list_markers(&valley.commit_queue(HOME_DEPOT)), expected_markers);
+        }
+        valley.fixture.advance_days(30);
+        assert_eq!(valley.list_remaining("rice", [2]), [0]);
+    }
+}
+
+#[test]
+fn corrected_date_leaves_no_trace_in_how_paper_is_judged() {
+    let mut valley = create_valley();
+    let sequence = valley.apply_request(HOME_DEPOT, json!({"kind": "register", "household": 3, "size": 1}));
+    valley.apply_request(HOME_DEPOT, create_reverse(sequence));
+    let changes = [
+        json!({"update": {"register_households": {"card": 2, "size": 4}}}),
+        json!({"set_ration": {"item": "rice", "household_limit": 100, "period_days": 30}}),
+        json!({"set_register_required": false}),
+    ];
+    changes.into_iter().for_each(|change| valley.fixture.schedule_operation(60, change));
+    valley.fixture.advance_days(1);
+    valley.fixture.set_day(200);
+    valley.apply_request(OTHER_DEPOT, json!({"kind": "receive", "item": "rice", "quantity": 1}));
+    valley.fixture.set_day(1);
+    valley.queue_request(HOME_DEPOT, valley.create_paper_issue(2, 101, 0));
+    assert_eq!(list_markers(&valley.commit_queue(HOME_DEPOT)), [MovementKind::OverAllowance]);
+    valley.apply_request(HOME_DEPOT, valley.create_paper_issue(3, 50, 0));
+    valley.fixture.assert_rejected(HOME_DEPOT, valley.create_paper_issue(4, 50, 0), "unregistered_card");
+}
+
 #[test]
 fn later_changes_by_officers_neither_reject_nor_mark_a_handover() {
     let changes = [

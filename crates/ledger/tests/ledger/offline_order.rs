@@ -70,6 +70,11 @@ fn list_used(fixture: &Fixture, day_index: u16) -> Vec<u64> {
         .collect()
 }
 
+/// Returns each card's `used`, which unlike [`list_used`] may exceed its limit.
+fn list_shown_used(fixture: &Fixture) -> Vec<Option<u64>> {
+    (0..CARD_COUNT).map(|card| fixture.ledger.get_household(card).allowances.first().map(|it| it.used)).collect()
+}
+
 /// Applies one random event to each of `fixtures`, and returns whether it had the same outcome in all.
 fn apply_event(rng: &mut ChaCha8Rng, fixtures: &mut [Fixture], day_index: &mut u16, sequences: &mut Vec<u64>) -> bool {
     let (card, new_card) = (rng.random_range(0..CARD_COUNT).saturating_sub(2), rng.random_range(0..CARD_COUNT));
@@ -116,7 +121,7 @@ fn a_delayed_handover_is_an_overdraw_exactly_if_a_prompt_one_would_have_caused_a
         (0..16).for_each(|_| is_equal &= apply_event(&mut rng, &mut fixtures, &mut day_index, &mut sequences));
 
         let [delayed, prompt] = &mut fixtures[..] else { unreachable!() };
-        let old_used = list_used(delayed, 0);
+        let (old_used, old_shown_used) = (list_used(delayed, 0), list_shown_used(delayed));
         let execution = commit_handover(delayed, &entry);
         let (used, deductions) = (list_used(delayed, 0), list_used(delayed, PERIOD_DAYS));
         assert_eq!(is_marked(&execution), !is_equal, "seed {seed}");
@@ -124,12 +129,13 @@ fn a_delayed_handover_is_an_overdraw_exactly_if_a_prompt_one_would_have_caused_a
         counts[usize::from(is_equal)] += 1;
         if is_equal {
             assert_eq!(used, list_used(prompt, 0), "seed {seed}");
+            assert_eq!(list_shown_used(delayed), list_shown_used(prompt), "seed {seed}");
         } else if !is_per_household {
             let expected_sum = old_used.iter().sum::<u64>() + execution.movements[0].quantity.unsigned_abs();
             assert_eq!(used.iter().chain(&deductions).sum::<u64>(), expected_sum, "seed {seed}");
         }
         delayed.assert_applied(OFFLINE_DEPOT, create_reverse(execution.sequences[0]));
-        assert_eq!(list_used(delayed, 0), old_used, "seed {seed}");
+        assert_eq!((list_used(delayed, 0), list_shown_used(delayed)), (old_used, old_shown_used), "seed {seed}");
         assert_eq!(list_used(delayed, PERIOD_DAYS), [0; CARD_COUNT as usize], "seed {seed}");
     }
     assert!(counts.iter().all(|&count| count >= 10), "too few histories with and without an overdraw: {counts:?}");

@@ -3,7 +3,7 @@
 //! If it did when its node accepted it, only a later event can have made it break one. It is then booked and marked as a
 //! late issue would be, under the officers' policy for those.
 
-use super::{HandoverCharges, LaterChanges, Position};
+use super::{HandoverCharges, Position};
 use crate::{
     Amount, CardNumber, Date, ItemIndex, Line, MovementKind, Rejection,
     rules::Executor,
@@ -25,7 +25,7 @@ impl Executor<'_> {
             if violation.is_none() && self.has_many_usages(position.first_card) {
                 usage_date = self.globals.date;
             }
-            let later_changes = LaterChanges::FromDate(self.get_first_later_date(date));
+            let later_changes = self.get_later_changes(date);
             let old_household = self.find_former_holder(position.first_card).map(|(_, household)| household);
             let old_household = old_household.unwrap_or(Household::create_unregistered(self.depot));
             result = self.charge_handover(position, lines, usage_date, later_changes)?;

@@ -7,7 +7,10 @@ use crate::{
         Executor,
         registration::{Family, Stage},
     },
-    state::{ChangeId, Household, HouseholdHold, ReopenedCard, ReplacedLimit, ReplacedLimits, SizeChange, SizeChanges},
+    state::{
+        ChangeId, Household, HouseholdHold, ReopenedCard, ReplacedLimit, ReplacedLimits, Setting, SizeChange,
+        SizeChanges,
+    },
 };
 
 /// The number of changes of one household's size, and of one item's limit, that the state keeps.
@@ -19,7 +22,9 @@ impl Executor<'_> {
         let Item { household_limit, is_limit_per_household, .. } = self.catalog.items[usize::from(index)];
         let is_changed =
             (household_limit, is_limit_per_household) != (new_item.household_limit, new_item.is_limit_per_household);
-        if !is_changed || !self.may_have_overdraws() {
+        // A limit that a wrong date has applied early was never due.
+        let was_early = self.is_restoring_setting && self.has_version_5_rules();
+        if !is_changed || was_early || !self.may_have_overdraws() {
             return;
         }
         let (ReplacedLimits(mut limits), start_date) =
@@ -36,7 +41,10 @@ impl Executor<'_> {
     /// Records that officers have changed the size of the household with `first_card` by `difference`.
     pub(in crate::rules) fn record_size_change(&mut self, first_card: CardNumber, difference: i16) {
         let SizeChanges(mut changes) = self.transaction.get(first_card).unwrap_or_default();
-        changes.push(SizeChange { notice: self.create_notice(), epoch: self.settings.get_epoch(), difference });
+        // A size that a wrong date has applied early was never due.
+        if changes.pop_if(|last| self.is_restoring_setting && last.difference == -difference).is_none() {
+            changes.push(SizeChange { notice: self.create_notice(), epoch: self.settings.get_epoch(), difference });
+        }
         changes.drain(..changes.len().saturating_sub(MAX_KEPT_CHANGES));
         self.transaction.put(first_card, &SizeChanges(changes));
     }
@@ -78,7 +86,9 @@ impl Executor<'_> {
         let present_size = if is_emptied && !household.is_registered() { 0 } else { household.get_size() };
         let (mut size, mut end_height) = (i64::from(present_size), u64::MAX);
         for (id, change, _) in changes.into_iter().rev() {
-            if id >= end_id || self.get_change_date(&change) >= end_date {
+            // A household that is registered after a handover has had that size all along.
+            let is_move = change.departure.is_some() || !self.has_version_5_rules();
+            if is_move && (id >= end_id || self.get_change_date(&change) >= end_date) {
                 // The card may have passed to other persons since.
                 if self.has_version_5_rules() && change.is_undoing() && change.empties_household(first_card) {
                     (size, end_height) = (0, change.height);
@@ -106,11 +116,13 @@ impl Executor<'_> {
         let held_changes = hold.into_iter().flat_map(|hold| hold.size_changes);
         let first_height = changes.first().map_or(u32::MAX, |change| change.notice.height);
         let changes = held_changes.filter(|it| it.notice.height < first_height).chain(changes);
-        let changes = Vec::from_iter(changes.filter(|it| u64::from(it.notice.height) < end_height));
+        let mut changes = Vec::from_iter(changes.filter(|it| u64::from(it.notice.height) < end_height));
         let get_date = |change: &SizeChange| self.settings.correct_recorded_date(change.notice.date, change.epoch);
+        self.remove_dated_changes(&mut changes, get_date, Setting::Size(first_card), later_changes);
         let is_later = |change: &SizeChange| match later_changes {
             LaterChanges::AboveHeight(height) => change.notice.height > height,
             LaterChanges::FromDate(date) => get_date(change) >= date,
+            LaterChanges::AfterDate(date) => get_date(change) > date,
         };
         let sum_changes = |first_index: usize, is_selected: &dyn Fn(&SizeChange) -> bool| -> i64 {
             changes[first_index..].iter().filter(|it| is_selected(it)).map(|change| i64::from(change.difference)).sum()
@@ -120,14 +132,35 @@ impl Executor<'_> {
         sums.map(|index| sum_changes(index, &is_later)).fold(sum_changes(0, &|it| get_date(it) >= end_date), i64::min)
     }
 
+    /// Removes from the `changes` of `setting` those that were scheduled for the first date of `later_changes`. They are the
+    /// first of that date, and precede all its handovers.
+    fn remove_dated_changes<T>(
+        &self,
+        changes: &mut Vec<T>,
+        get_date: impl Fn(&T) -> Date,
+        setting: Setting,
+        later_changes: LaterChanges,
+    ) {
+        if let LaterChanges::FromDate(date) = later_changes
+            && changes.iter().any(|change| get_date(change) == date)
+        {
+            let count = self.count_dated_changes(&setting, date);
+            changes.extract_if(.., |change| get_date(change) == date).take(count).for_each(drop);
+        }
+    }
+
     /// Returns the greatest limit for `size` persons from the date of `collection` to the end of its period.
     fn find_period_limit(&self, collection: &Collection, size: u64) -> Option<u64> {
-        let ReplacedLimits(replaced_limits) = self.transaction.get(collection.item).unwrap_or_default();
+        let ReplacedLimits(mut replaced_limits) = self.transaction.get(collection.item).unwrap_or_default();
         let (item, mut max_limit) = (self.catalog.get_item(collection.item)?, 0);
         let first_date = match collection.later_changes {
             LaterChanges::AboveHeight(_) => collection.date.add_days(1),
+            LaterChanges::AfterDate(date) => date.add_days(1),
             LaterChanges::FromDate(date) => date,
         };
+        let get_date = |it: &ReplacedLimit| self.settings.correct_recorded_date(it.date, it.epoch);
+        let setting = Setting::Limit(collection.item);
+        self.remove_dated_changes(&mut replaced_limits, get_date, setting, collection.later_changes);
         for ReplacedLimit { household_limit, is_limit_per_household, date, epoch } in replaced_limits {
             let date = self.settings.correct_recorded_date(date, epoch);
             if date >= first_date {

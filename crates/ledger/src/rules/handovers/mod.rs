@@ -8,6 +8,7 @@ mod entitlements;
 mod overdraws;
 mod permission;
 mod position;
+mod release;
 mod retention;
 
 use std::ops::Range;
@@ -27,8 +28,10 @@ const MAX_DELAYED_USAGE_COUNT: usize = 80;
 pub(crate) enum LaterChanges {
     /// Those above the height of the state from which the offline counter served.
     AboveHeight(u32),
-    /// Those from this date on.
+    /// Those from this date on, except the ones that were scheduled for it, which govern all of it.
     FromDate(Date),
+    /// Those after this date.
+    AfterDate(Date),
 }
 
 /// What one handover gives of one item.

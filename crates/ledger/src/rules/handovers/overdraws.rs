@@ -3,11 +3,9 @@
 //! The handover takes its position among its household's moves. Every collection of the family that would then have
 //! been rejected, the handover included, is an overdraw of the household that made it.
 
-use std::sync::Arc;
-
 use super::Collection;
 use crate::{
-    CardNumber, Date, Item, ItemIndex,
+    CardNumber, Date, ItemIndex,
     rules::{
         Executor,
         allowances::{Allowance, clamp_quantity},
@@ -53,15 +51,15 @@ impl Executor<'_> {
             total_excess = total_excess.saturating_add(excess);
             // What a suspended card has got stays in its period, in which officers may end the suspension.
             if excess > 0 && (!self.has_version_5_rules() || is_retained && limit > 0) {
-                self.add_overdraw(&mut family, stage, excess);
+                self.add_overdraw(&mut family, stage, excess, collection.date);
             }
         }
         total_excess
     }
 
-    /// Records that the household has had `quantity` too much in `stage`. What its present allowance cannot bear counts
-    /// against the one after it, and so does everything if persons have moved since.
-    fn add_overdraw(&mut self, family: &mut Family, stage: Stage, quantity: u64) {
+    /// Records that a handover on `date` has given the household `quantity` too much in `stage`. What its present allowance
+    /// cannot bear counts against the one after it, and so does everything if persons have moved since.
+    fn add_overdraw(&mut self, family: &mut Family, stage: Stage, quantity: u64, date: Date) {
         let (item, period_start) = (family.item, family.period.start);
         let Some((card, household)) = self.find_former_holder(stage.first_card) else { return };
         let Some(period) = self.get_period(item, self.globals.date) else { return };
@@ -75,6 +73,8 @@ impl Executor<'_> {
             (period != family.period && !has_later_move()).then(|| self.get_allowance(&household, item)).flatten();
         let present_quantity = present_allowance.map_or(0, |allowance| quantity.min(allowance.get_remaining()));
         let parts = [(present_quantity, period.start), (quantity - present_quantity, period.end)];
+        // With the handover's date, the overdraw stays in that handover's period if officers change the period's length.
+        let period_start = if self.has_version_5_rules() { date } else { period_start };
         let add_parts = |overdraws: &mut Vec<Overdraw>| {
             for (quantity, due_date) in parts {
                 let new_overdraw = Overdraw { item, quantity, period_start, due_date, first_change_id };
@@ -98,39 +98,6 @@ impl Executor<'_> {
         }
     }
 
-    /// Takes back into the present period the overdraws since the last move of the household with `first_card`, as far as
-    /// its allowances bear them. A handover that was booked after officers had raised those would have caused none.
-    pub(in crate::rules) fn release_overdraws(&mut self, first_card: CardNumber) {
-        let Overdraws(overdraws) = self.transaction.get(first_card).unwrap_or_default();
-        for overdraw in overdraws {
-            let Overdraw { item, period_start, first_change_id, .. } = overdraw;
-            if self.get_period(item, self.globals.date).is_some_and(|period| period.contains(&period_start))
-                && self.list_numbered_moves(first_card).last().is_none_or(|&(id, _)| id < first_change_id)
-                && let Some((_, household)) = self.find_former_holder(first_card)
-                && let Some(allowance) = self.get_allowance(&household, item)
-            {
-                self.update_overdraws(first_card, |overdraws| {
-                    for other in overdraws.iter_mut().filter(|other| **other == overdraw) {
-                        other.quantity = other.quantity.saturating_sub(allowance.get_remaining());
-                    }
-                });
-            }
-        }
-    }
-
-    /// Calls [`Self::release_overdraws`] for every household, if the block has changed a limit.
-    pub fn release_limit_overdraws(&mut self) {
-        let get_limit = |item: &Item| (item.household_limit, item.is_limit_per_household);
-        let mut items = self.parent.catalog.items.iter().zip(&self.catalog.items);
-        if self.has_version_5_rules()
-            && !Arc::ptr_eq(&self.catalog, &self.parent.catalog)
-            && items.any(|(old_item, item)| get_limit(old_item) != get_limit(item))
-        {
-            let cards = Vec::from_iter(self.transaction.scan::<Overdraws>(0..=CardNumber::MAX).map(|(card, _)| card));
-            cards.into_iter().for_each(|first_card| self.release_overdraws(first_card));
-        }
-    }
-
     /// Returns the `used` that clients read for `allowance`. From rule version 5, it includes what `household` has had of
     /// `item` beyond that allowance, which counts in a later period.
     pub fn sum_collected_quantity(&self, household: &Household, item: ItemIndex, allowance: &Allowance) -> u64 {
@@ -151,22 +118,30 @@ impl Executor<'_> {
         let Some(old_family) = load_family(self, old_household) else { return };
         for stage in old_family.list_stages() {
             let change_ids = old_family.get_change_ids(stage);
-            let is_in_stage = |it: &Overdraw| {
-                it.item == item && period.contains(&it.period_start) && change_ids.contains(&it.first_change_id)
-            };
+            let is_in_stage = |it: &Overdraw| it.is_within(item, &period, &change_ids);
             if !old_family.accounts[&stage.first_card].overdraws.iter().any(is_in_stage) {
                 continue;
             }
             let Some(new_family) = load_family(self, new_household) else { return };
-            let mut quantity =
+            let quantity =
                 clamp_quantity(self.compute_used(&old_family, stage) - self.compute_used(&new_family, stage));
-            self.update_overdraws(stage.first_card, |overdraws| {
-                for overdraw in overdraws.iter_mut().rev().filter(|it| is_in_stage(it)) {
-                    (overdraw.quantity, quantity) =
-                        (overdraw.quantity.saturating_sub(quantity), quantity.saturating_sub(overdraw.quantity));
-                }
-            });
+            self.lower_overdraws(stage.first_card, quantity, is_in_stage);
         }
+    }
+
+    /// Takes `quantity` from the selected overdraws of the household with `first_card`, newest first.
+    pub(super) fn lower_overdraws(
+        &mut self,
+        first_card: CardNumber,
+        mut quantity: u64,
+        is_selected: impl Fn(&Overdraw) -> bool,
+    ) {
+        self.update_overdraws(first_card, |overdraws| {
+            for overdraw in overdraws.iter_mut().rev().filter(|it| is_selected(it)) {
+                (overdraw.quantity, quantity) =
+                    (overdraw.quantity.saturating_sub(quantity), quantity.saturating_sub(overdraw.quantity));
+            }
+        });
     }
 
     pub(in crate::rules) fn delete_overdraws(&mut self, household: &Household, item: ItemIndex) {

@@ -21,6 +21,11 @@ impl Executor<'_> {
         if self.get_acceptance_date().is_some() { date } else { date.add_days(1) }
     }
 
+    /// As [`Self::get_first_later_date`], for the changes of sizes and limits.
+    pub(super) fn get_later_changes(&self, date: Date) -> LaterChanges {
+        if self.get_acceptance_date().is_some() { LaterChanges::FromDate(date) } else { LaterChanges::AfterDate(date) }
+    }
+
     /// Counts a late issue of `date` against the officers' cap, and returns the policy that permits it: the present one,
     /// or one that officers replaced while the entry was pending.
     pub fn acquire_late_issue_permit(&mut self, date: Date) -> Result<LateIssuePolicy, Rejection> {
@@ -114,7 +119,7 @@ impl Executor<'_> {
     /// Returns whether a late issue may still need to know that `card` was registered.
     pub(in crate::rules) fn was_recently_registered(&self, card: CardNumber) -> bool {
         let max_age_days = self.catalog.late_issues.map_or(0, |policy| policy.max_age_days);
-        self.iter_former_homes(card, self.globals.date.subtract_days(max_age_days)).next().is_some()
+        self.iter_former_homes(card, self.settings.retention_date.subtract_days(max_age_days)).next().is_some()
     }
 
     /// Deletes the former homes and sizes of `card`, whose record has expired.
@@ -143,7 +148,7 @@ impl Executor<'_> {
             {
                 return Err(rejection);
             }
-            _ if has_left || self.was_suspended(position, LaterChanges::FromDate(first_date)) => {
+            _ if has_left || self.was_suspended(position, self.get_later_changes(date)) => {
                 self.get_active_household(holder)?;
                 self.check_registered(holder, Some(&household))?;
             }

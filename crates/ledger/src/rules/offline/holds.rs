@@ -22,7 +22,7 @@ impl Executor<'_> {
         status: HouseholdStatus,
     ) {
         let (old_size, old_home) = (household.get_size(), household.get_home_depot());
-        let was_registered = household.is_registered();
+        let (was_registered, may_be_overdrawn) = (household.is_registered(), household.first_card.is_some());
         let household = Household { status, ..household };
         let first_card = household.first_card.unwrap_or(card);
         // An empty household gains no person by leaving the register.
@@ -50,8 +50,9 @@ impl Executor<'_> {
             if was_registered && difference != 0 {
                 self.record_size_change(first_card, difference);
             }
-            if difference > 0 {
-                self.release_overdraws(first_card);
+            if difference > 0 && may_be_overdrawn {
+                let first_date = if was_registered { self.globals.date } else { Date::default() };
+                self.release_overdraws(first_card, None, first_date);
             }
         }
     }

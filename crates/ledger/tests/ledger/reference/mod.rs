@@ -4,6 +4,7 @@ mod approvals;
 mod generator;
 mod model;
 mod operations;
+mod overdraws;
 mod registration;
 mod stock;
 
@@ -22,6 +23,7 @@ use self::{approvals::ApprovalModel, generator::Generator, model::Model, stock::
 use crate::fixture::{DEPOT_COUNT, Fixture, create_parameters, list_seeds};
 
 const STEP_COUNT: usize = 400;
+const EXCESS_NAME: &str = "late_issue beyond an allowance";
 const IMPLIED_LOT_NAME: &str = "late_issue from the only lot";
 
 struct Comparison {
@@ -33,8 +35,6 @@ struct Comparison {
     movement_sums: BTreeMap<(u16, u16), i64>,
     /// The kinds and operations that were applied.
     applied_names: BTreeSet<&'static str>,
-    /// Whether the last entry has deferred an excess. The model defers none, so such an entry is reversed at once.
-    is_overdrawn: bool,
 }
 
 impl Comparison {
@@ -75,7 +75,6 @@ impl Comparison {
             generator,
             movement_sums,
             applied_names: BTreeSet::new(),
-            is_overdrawn: false,
         };
         comparison.commit_operation(
             serde_json::from_value(json!({"update": {"set_registration": {"is_enabled": true}}})).unwrap(),
@@ -151,13 +150,9 @@ impl Comparison {
     /// Submits `entry`, and sometimes checks that an immediate reversal restores everything.
     fn submit_and_reverse(&mut self, depot: u16, entry: &Entry) {
         let is_reversed = matches!(entry, Entry::CorrectExpiry(_)) || self.generator.rng.random_bool(0.2);
-        let may_be_reversed = is_reversed || matches!(entry, Entry::LateIssue(_));
         let (expected_views, sequence) =
-            (may_be_reversed.then(|| self.get_views()), self.fixture.ledger.get_next_sequence(depot));
-        if self.submit_entry(depot, entry)
-            && (is_reversed || self.is_overdrawn)
-            && !matches!(entry, Entry::Reverse(_) | Entry::Message(_))
-        {
+            (is_reversed.then(|| self.get_views()), self.fixture.ledger.get_next_sequence(depot));
+        if self.submit_entry(depot, entry) && is_reversed && !matches!(entry, Entry::Reverse(_) | Entry::Message(_)) {
             let is_applied = self
                 .submit_entry(depot, &Entry::Reverse(Reverse { sequence, reason: None, ignores_later_counts: false }));
             if !matches!(entry, Entry::Household(_)) {
@@ -194,7 +189,13 @@ impl Comparison {
         let batches = vec![Batch { depot, entries: vec![encoded_entry] }];
         let execution = self.fixture.commit_block(&Block { height: self.fixture.ledger.height() + 1, batches });
         let mut model = self.model.clone();
+        let has_marker = |kind| execution.movements.iter().any(|movement| movement.kind == kind);
+        (model.is_unchecked, model.has_excess) = (has_marker(MovementKind::UncheckedAllowance), false);
         let result = model.apply_entry(depot, execution.sequences[0], entry, request.household);
+        if result.is_some() && !model.is_unchecked {
+            assert_eq!(has_marker(MovementKind::OverAllowance), model.has_excess, "depot {depot}: {entry:?}");
+            self.applied_names.extend(model.has_excess.then_some(EXCESS_NAME));
+        }
         let has_implied_lot = request.lot.is_none() && execution.movements.iter().any(|it| it.lot.is_some());
         if request.kind == EntryKind::LateIssue && has_implied_lot {
             self.applied_names.insert(IMPLIED_LOT_NAME);
@@ -244,6 +245,7 @@ impl Comparison {
         assert_eq!(outcome.is_applied(), new_model.is_some(), "{step}: {outcome:?}");
         if let Some(mut model) = new_model {
             model.apply_due_operations();
+            model.release_limit_overdraws(&self.model.catalog);
             model.record_emptied_goods();
             self.model = model;
             self.applied_names.insert(name);
@@ -263,8 +265,7 @@ impl Comparison {
         let coordinators = self.model.coordinators.iter().copied().filter(|depot| self.model.members.contains(depot));
         assert_eq!(ledger.list_coordinators(), Vec::from_iter(coordinators), "{step}");
         self.compare_stock(step);
-        self.is_overdrawn = execution.movements.iter().any(|movement| movement.kind == MovementKind::OverAllowance);
-        self.generator.cards.iter().filter(|_| !self.is_overdrawn).for_each(|&card| self.compare_household(card, step));
+        self.generator.cards.iter().for_each(|&card| self.compare_household(card, step));
         outcome.is_applied()
     }
 
@@ -316,11 +317,16 @@ impl Comparison {
         for allowance in view.allowances {
             let item = model.catalog.find_item(&allowance.item).unwrap();
             let used = index.map_or(0, |index| model.compute_used(item)[index]);
+            let deferred_quantity = index.map_or(0, |index| model.sum_deferred_quantity(index, item));
             // A household that has only brought collections along names one of another.
             let last_collection = model.get_usage(&household, item).1.or(allowance.last_collection);
-            let expected_usage = (used, (used > 0).then(|| last_collection.unwrap()));
+            let last_collection = last_collection.filter(|_| used > 0);
+            // Only an overdraw of an earlier period is a charge without a collection.
+            assert!(used == 0 || last_collection.is_some() || model.has_due_overdraw(item), "card {card} after {step}");
+            let expected_usage = (used + deferred_quantity, allowance.limit.saturating_sub(used), last_collection);
             assert_eq!(view.is_provisional, index.is_some_and(|index| model.has_provisional_persons(index)), "{step}");
-            assert_eq!((allowance.used, allowance.last_collection), expected_usage, "card {card} after {step}");
+            let usage = (allowance.used, allowance.remaining, allowance.last_collection);
+            assert_eq!(usage, expected_usage, "card {card} after {step}");
             assert_eq!((view.size, view.home_depot), (household.size.unwrap_or(1), household.home_depot), "{step}");
         }
     }
@@ -336,7 +342,7 @@ fn every_kind_and_operation_matches_the_reference_model() {
         applied_names.append(&mut comparison.applied_names);
     }
     let names = EntryKind::VARIANTS.iter().map(Into::into).chain(Operation::VARIANTS.iter().copied());
-    let names = names.chain([IMPLIED_LOT_NAME]);
+    let names = names.chain([IMPLIED_LOT_NAME, EXCESS_NAME]);
     // The offline counter has a model of its own: `offline_search` in `slotledger-sim`.
     let names = names.filter(|&name| name != "acknowledgement");
     assert_eq!(Vec::from_iter(names.filter(|name| !applied_names.contains(name))), ["admin"]);

@@ -17,10 +17,11 @@ impl Model {
     /// Applies the scheduled operations whose date is reached, and drops those that fail.
     pub fn apply_due_operations(&mut self) {
         while let Some(entry) = self.scheduled_operations.first_entry().filter(|entry| entry.key().0 <= self.date) {
-            let ((_, nonce), operation) = entry.remove_entry();
+            let ((date, nonce), operation) = entry.remove_entry();
             let mut model = self.clone();
+            model.is_scheduled = date == self.date;
             if model.apply_operation(operation, nonce, 0).is_some() {
-                *self = model;
+                *self = Self { is_scheduled: false, ..model };
             }
         }
     }
@@ -48,6 +49,7 @@ impl Model {
             }
             Operation::SetRation { item, household_limit, period_days } => {
                 let index = usize::from(self.catalog.find_item(&item)?);
+                self.record_limit_change(index as u16, household_limit);
                 (self.catalog.items[index].household_limit, self.catalog.items[index].period_days) =
                     (household_limit, period_days);
             }
@@ -65,8 +67,10 @@ impl Model {
                     let index = self.ensure_household(registration.card);
                     let household = &mut self.households[index];
                     require(household.size != Some(0) || registration.size == 0)?;
+                    let old_size = household.size;
                     household.set_size(registration.size, nonce)?;
                     household.set_home_depot(registration.home_depot.or(household.home_depot), self.date);
+                    self.record_size_change(index, old_size);
                 }
             }
             Operation::ClearHomeDepot { card } => {
@@ -76,14 +80,16 @@ impl Model {
             }
             Operation::RestoreAllowance { card, item } => {
                 let (index, item) = (self.find_household(card)?, self.catalog.find_item(&item)?);
+                self.catalog.get_item(item)?.household_limit?;
+                let used = self.sum_own_charges(index, item, &self.get_period(item, self.date), usize::MAX);
+                let overdraws = self.overdraws.extract_if(.., |it| (it.household_index, it.item) == (index, item));
+                require(Vec::from_iter(overdraws).iter().any(|it| it.due_date > self.date) || used > 0)?;
                 let mut household = self.households[index].clone();
-                require(
-                    self.catalog.get_item(item)?.household_limit.is_some() && self.get_usage(&household, item).0 > 0,
-                )?;
                 household
                     .collections
                     .retain(|(_, line, collection)| line.item != item || !self.is_in_period(item, collection.date));
                 self.households[index] = household;
+                self.release_overdraws(index, Some(item), self.date);
             }
             Operation::RestoreCard { card } => {
                 let index = self.find_household(card)?;
@@ -93,15 +99,11 @@ impl Model {
             Operation::UndoDepots { depots, since } => {
                 let is_undone =
                     |collection: &Collection| depots.contains(&collection.depot) && collection.date >= since;
-                let mut is_changed = false;
+                let entry_dates = self.entry_dates.clone();
+                let mut is_changed = self.refund_collections(|entry_id| {
+                    is_undone(&Collection { depot: entry_id.0, date: entry_dates[&entry_id] })
+                });
                 for household in &mut self.households {
-                    is_changed |= household
-                        .collections
-                        .extract_if(.., |(sequence, _, Collection { depot, .. })| {
-                            is_undone(&Collection { depot: *depot, date: self.entry_dates[&(*depot, *sequence)] })
-                        })
-                        .count()
-                        > 0;
                     for (card, replacement) in &household.cards[1..] {
                         if is_undone(replacement) && !household.undone_cards.contains(card) {
                             household.undone_cards.push(*card);
@@ -160,8 +162,10 @@ impl Model {
             Operation::Update(Update::RegisterHouseholds { card, size, home_depot, .. }) => {
                 let index = self.ensure_household(card);
                 let household = &mut self.households[index];
+                let old_size = household.size;
                 size.map_or(household.size.map(drop), |size| household.set_size(size, nonce))?;
                 household.set_home_depot(home_depot.or(household.home_depot), self.date);
+                self.record_size_change(index, old_size);
             }
             Operation::Update(Update::SetRegistration { is_enabled, daily_count, max_size }) => {
                 let policy = &mut self.registration;

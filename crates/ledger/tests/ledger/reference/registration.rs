@@ -1,23 +1,29 @@
 //! The model's rules for registration at the depot.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use slotledger_ledger::{Card, ChangeReference, Date, HouseholdEntry};
 
-use super::model::{Model, require};
+use super::{
+    model::{Model, require},
+    overdraws::clamp_quantity,
+};
 
 /// Persons enter the household with the index `target`. A change's index is its id.
 #[derive(Clone)]
 pub struct Change {
     entry_id: (u16, u64),
-    date: Date,
+    pub date: Date,
     is_provisional: bool,
-    target: usize,
-    source: Option<usize>,
-    size: u8,
-    remaining_size: u8,
-    is_new_card: bool,
-    undone_index: Option<usize>,
+    pub target: usize,
+    pub source: Option<usize>,
+    pub size: u8,
+    pub remaining_size: u8,
+    pub is_new_card: bool,
+    pub undone_index: Option<usize>,
     confirming_nonce: Option<u64>,
     /// The size of `target` before the change.
     old_target_size: u8,
@@ -58,6 +64,9 @@ impl Model {
         let is_new_card = !matches!(entry, HouseholdEntry::Merge { .. });
         let change = Change { is_new_card, ..self.create_change(entry_id, source, target, size) };
         self.changes.push(change);
+        if is_new_card {
+            self.release_overdraws(target, None, Date::default());
+        }
         Some(())
     }
 
@@ -72,6 +81,7 @@ impl Model {
         let household = &mut self.households[index];
         require(household.size.is_none() && household.cards.last()?.0 == card)?;
         (household.size, household.home_depot) = (Some(size), Some(depot));
+        household.size_changes.clear();
         Some(index)
     }
 
@@ -106,20 +116,32 @@ impl Model {
 
     /// Returns by household index what has been collected of `item` against its members' shares.
     pub fn compute_used(&self, item: u16) -> Vec<u64> {
+        let used = self.compute_stage_usages(item, &self.get_period(item, self.date), usize::MAX);
+        used.into_iter().map(clamp_quantity).collect()
+    }
+
+    /// Returns the household's own charges of `item` in `period` before the change with `end_index`.
+    pub fn sum_own_charges(&self, household_index: usize, item: u16, period: &Range<Date>, end_index: usize) -> i64 {
+        let is_earlier = |entry_id| match self.late_positions.get(&entry_id) {
+            Some(&position) => position <= end_index,
+            None => self.changes.get(end_index).is_none_or(|change| change.earlier_issues.contains(&entry_id)),
+        };
+        let collections = self.households[household_index].collections.iter().filter(|(sequence, line, it)| {
+            line.item == item && period.contains(&it.date) && is_earlier((it.depot, *sequence))
+        });
+        collections.map(|(_, line, _)| line.quantity as i64).sum::<i64>()
+            + self.sum_overdraw_charges(household_index, item, period, end_index)
+    }
+
+    /// As [`Self::compute_used`], in `period` and before the change with `end_index`.
+    pub fn compute_stage_usages(&self, item: u16, period: &Range<Date>, end_index: usize) -> Vec<i64> {
         let share = self.catalog.items[usize::from(item)].household_limit.unwrap_or(0);
-        let mut used = Vec::from_iter(self.households.iter().map(|household| self.get_usage(household, item).0));
+        let mut balances = vec![0; self.households.len()];
         let (mut carried, mut excesses) = (BTreeMap::new(), BTreeMap::new());
-        for (index, change) in self.changes.iter().enumerate() {
-            let Some(source) = change.source else { continue };
-            let is_later = |entry_id| match self.late_positions.get(&entry_id) {
-                Some(&position) => position > index,
-                None => !change.earlier_issues.contains(&entry_id),
-            };
-            let [shared, target_used] = [source, change.target].map(|household_index| {
-                let mut later = self.households[household_index].clone();
-                later.collections.retain(|&(sequence, _, collection)| is_later((collection.depot, sequence)));
-                used[household_index] - self.get_usage(&later, item).0
-            });
+        for (index, change) in self.changes.iter().enumerate().take(end_index) {
+            let Some(source) = change.source.filter(|_| change.date < period.end) else { continue };
+            let [shared, target_used] = [source, change.target]
+                .map(|it| clamp_quantity(balances[it] + self.sum_own_charges(it, item, period, index)));
             excesses.insert(index, target_used.saturating_sub(share * u64::from(change.old_target_size)));
             let [size, remaining_size] = [change.size, change.remaining_size].map(u64::from);
             let quantity = match change.undone_index {
@@ -129,11 +151,12 @@ impl Model {
                     shared.min(carried[&index]).max(shared.saturating_sub(kept_quantity))
                 }
             };
-            used[source] -= quantity;
-            used[change.target] += quantity;
+            balances[source] -= quantity as i64;
+            balances[change.target] += quantity as i64;
             carried.insert(index, quantity);
         }
-        used
+        let balances = balances.into_iter().enumerate();
+        balances.map(|(index, balance)| balance + self.sum_own_charges(index, item, period, end_index)).collect()
     }
 
     /// Returns whether `card` has a split or merge that was confirmed from `nonce` on, or with `includes_provisional` one
@@ -239,8 +262,10 @@ impl Model {
             if is_new_card {
                 let household = &mut self.households[target];
                 let is_suspended = present_size == 0 || suspends_cards && indexes.contains(&index);
+                let old_size = household.size;
                 (household.size, household.is_merged) = (is_suspended.then_some(0), false);
                 household.set_home_depot(household.home_depot.filter(|_| is_suspended), self.date);
+                self.record_size_change(target, old_size);
             }
         }
     }
