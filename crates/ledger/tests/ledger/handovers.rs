@@ -541,3 +541,17 @@ fn moved_household_collects_while_its_former_home_is_silent() {
     let code = valley.commit_last_entry(OTHER_DEPOT);
     assert_eq!(code, "applied", "known bug: a moved household waits for its silent former home");
 }
+
+#[test]
+#[should_panic(expected = "known bug: a registration that a wrong date applied early admits paper")]
+fn paper_is_rejected_on_a_card_that_only_a_wrong_date_has_registered() {
+    let mut valley = create_valley();
+    let households = [json!({"card": 3, "size": 2, "home_depot": HOME_DEPOT})];
+    valley.fixture.schedule_operation(60, json!({"register_households": households}));
+    valley.fixture.advance_days(1);
+    valley.fixture.set_day(200);
+    valley.fixture.set_day(1);
+    valley.queue_request(HOME_DEPOT, valley.create_paper_issue(3, 50, 0));
+    let code = valley.commit_last_entry(HOME_DEPOT);
+    assert_eq!(code, "unregistered_card", "known bug: a registration that a wrong date applied early admits paper");
+}
