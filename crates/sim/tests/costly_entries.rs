@@ -3,10 +3,12 @@
 #[allow(dead_code, reason = "each test executable uses a part of it")]
 mod common;
 
+use std::collections::VecDeque;
+
 use common::{create_fault, create_scenario, create_settings};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use slotledger_ledger::{Category, Date, Entry, Item, Line, Receive, Reverse, Transfer};
+use slotledger_ledger::{Beneficiary, Category, Date, Entry, Issue, Item, Line, Receive, Reverse, Transfer};
 use slotledger_scenario::*;
 use slotledger_sim::Simulation;
 
@@ -89,5 +91,60 @@ fn costly_entries_of_honest_depots_all_commit_on_an_otherwise_idle_ledger() {
         assert_eq!(ledger.get_lots(Some(depot)).len() as u64, LOT_COUNT);
     }
     assert!(has_seen_debt && ledger.get_transfers(None).is_empty());
+    assert_eq!(simulation.finish().violation, None);
+}
+
+#[test]
+fn issue_commits_in_time_while_all_depots_import_baskets_of_lots() {
+    const DEPOT_COUNT: u16 = 16;
+    const ITEM_COUNT: u16 = 8;
+    let mut scenario = create_lot_scenario(DEPOT_COUNT.into(), Vec::new(), 1.0);
+    scenario.workload.clear();
+    let first_item = scenario.items.len() as u16;
+    let create_item =
+        |index| Item { is_lot_tracked: true, ..Item::new(&format!("drug{index}"), Category::Medicine, "dose", 0) };
+    scenario.items.extend((0..ITEM_COUNT).map(create_item));
+    let items = first_item..first_item + ITEM_COUNT;
+    let encode_issue = |card, items: std::ops::Range<u16>| {
+        let lines = items.map(|item| Line { item, quantity: 1, lot: None }).collect();
+        Entry::from(Issue { beneficiary: Beneficiary::Household(card), lines }).encode().unwrap()
+    };
+    let mut simulation = Simulation::new(&scenario, &create_settings(1)).unwrap();
+    simulation.run_until(60 * SECOND_US);
+    for depot in 0..DEPOT_COUNT {
+        for item in items.clone() {
+            let line = Line { item, quantity: 100_000, lot: "LOT-0123456789ABCDEF".parse().ok() };
+            let entry = Entry::from(Receive { line, expires_on: Some(Date::MAX) }).encode().unwrap();
+            simulation.submit_entry(depot, format!("receipt-{item}"), entry).unwrap();
+        }
+    }
+    simulation.run_until(120 * SECOND_US);
+    let get_next_sequence =
+        |simulation: &Simulation, depot| simulation.get_ledger(depot).unwrap().get_next_sequence(depot);
+    let mut next_sequences = Vec::from_iter((0..DEPOT_COUNT).map(|depot| get_next_sequence(&simulation, depot)));
+    // The time of acceptance, the depot and the sequence number of each entry.
+    let (mut accepted_entries, mut card, mut basket_count) = (VecDeque::new(), 0, 0);
+    for time_s in 120..290 {
+        simulation.run_until(time_s * SECOND_US);
+        for depot in (0..DEPOT_COUNT).filter(|_| time_s < 240) {
+            let mut submit_issue = |items| {
+                card += 1;
+                let is_accepted =
+                    simulation.submit_entry(depot, format!("issue-{card}"), encode_issue(card, items)).is_ok();
+                if is_accepted {
+                    accepted_entries.push_back((time_s, depot, next_sequences[usize::from(depot)]));
+                    next_sequences[usize::from(depot)] += 1;
+                }
+                is_accepted
+            };
+            assert!(time_s % 5 != 0 || submit_issue(0..1), "depot {depot} refuses an ordinary issue at {time_s} s");
+            basket_count += (0..30).take_while(|_| submit_issue(items.clone())).count();
+        }
+        while let Some((accepted_s, depot, sequence)) = accepted_entries.pop_front_if(|entry| entry.0 + 45 <= time_s) {
+            let is_committed = get_next_sequence(&simulation, depot) > sequence;
+            assert!(is_committed, "entry {sequence} of depot {depot}, accepted at {accepted_s} s, is late");
+        }
+    }
+    assert!(basket_count > 100 * usize::from(DEPOT_COUNT), "only {basket_count} baskets were accepted");
     assert_eq!(simulation.finish().violation, None);
 }

@@ -256,3 +256,20 @@ fn each_fragment_of_a_new_list_of_coordinators_fits_in_an_unscheduled_batch() {
         }
     }
 }
+
+#[test]
+fn entry_that_replaces_a_scan_is_accepted_with_its_withdrawal_at_a_full_queue() {
+    // With one of these, a withdrawal fills the queue.
+    for cards in [&[][..], &[1]] {
+        let mut script = Script::new();
+        script.submit_issues(cards);
+        let (withdrawal, now_us) = (script.get_ledger().create_withdrawal(), script.host.now_us);
+        let mut ticket = 2;
+        while script.host.node.submit(now_us, ticket, withdrawal.clone()).is_ok() {
+            assert_eq!(script.host.node.submit(now_us, ticket + 1, create_issue(ticket)), Ok(()));
+            ticket += 2;
+            assert!(ticket < 1_000, "the queue has no limit");
+        }
+        assert!(matches!(script.host.node.submit(now_us, ticket, create_issue(1)), Err(SubmitError::QueueFull { .. })));
+    }
+}

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use slotledger_crypto::{NodeIndex, NodeSet};
 
 use crate::{
-    EncodedEntry, Ledger, Movement, Outcome,
+    EncodedEntry, Entry, Ledger, Movement, Outcome,
     rules::Executor,
     state::{Record, Table},
 };
@@ -47,6 +47,7 @@ impl Record for WorkDebt {
 }
 
 /// The work of one depot in the executing block.
+#[derive(Default)]
 pub(super) struct WorkAccount {
     /// Its `units` are negative while the block's repayment exceeds the work.
     debt: WorkDebt,
@@ -136,6 +137,47 @@ impl Ledger {
     pub fn list_work_debtors(&self) -> NodeSet {
         let depots = self.state.scan::<WorkDebt>(0..=NodeIndex::MAX).map(|(depot, _)| depot);
         depots.filter(|&depot| self.has_work_debt(depot)).collect()
+    }
+
+    /// Returns whether `entry` would add to the debt of `depot` if it executed next. An operation's fragment is not tried.
+    pub fn has_work_charge(&self, depot: NodeIndex, entry: &EncodedEntry) -> bool {
+        self.exceeds_work_units(depot, 1, [entry])
+    }
+
+    /// Returns whether an entry of `depot` that follows `entries` is likely to wait for its share of work during more
+    /// than `max_block_count` blocks. The estimate assumes that each other debtor has its turn first. Without
+    /// `entries` it is false, because on an idle ledger only a new entry causes the blocks that repay a debt.
+    pub fn exceeds_work_wait<'e>(
+        &self,
+        depot: NodeIndex,
+        entries: impl IntoIterator<Item = &'e EncodedEntry>,
+        max_block_count: u32,
+    ) -> bool {
+        let debt_units = self.state.get::<WorkDebt>(depot).map_or(0, |debt| debt.get_units_before(self.height() + 1));
+        let block_count = i64::from(max_block_count) + 1;
+        let turn_count = if debt_units > 0 { block_count / self.list_work_debtors().len() as i64 } else { 0 };
+        let repaid_units = block_count * SHARE_UNITS + turn_count * TURN_UNITS;
+        self.exceeds_work_units(depot, DEBT_LIMIT_UNITS + repaid_units - debt_units, entries)
+    }
+
+    /// Returns whether the charges of `entries` reach `limit_units`, and executes none beyond that point.
+    fn exceeds_work_units<'e>(
+        &self,
+        depot: NodeIndex,
+        limit_units: i64,
+        entries: impl IntoIterator<Item = &'e EncodedEntry>,
+    ) -> bool {
+        let (mut executor, mut account) = (self.create_executor(), WorkAccount::default());
+        executor.start_batch(depot);
+        self.rule_version() >= 5
+            && entries.into_iter().any(|entry| {
+                match entry.decode() {
+                    // An authorized operation is free, and its signature takes milliseconds to verify.
+                    Entry::Admin(_) => executor.depot_record.next_sequence += 1,
+                    _ => _ = executor.execute_charged_entry(entry, &mut account),
+                }
+                account.debt.units >= limit_units
+            })
     }
 
     /// Returns those of `depots` that must have no batch in the next block, if all the others have one. That is never
