@@ -96,6 +96,7 @@ impl Attack {
         // The harm of these depends on who wins the first lotteries.
         let seed_count = match strategy {
             Strategy::JamBids => 10,
+            Strategy::ForgeConfirmations => 6,
             Strategy::FalseActivity | Strategy::Usurp | Strategy::ChainTrials | Strategy::DenseBursts => 4,
             Strategy::Withhold | Strategy::Split => 3,
             _ => 1,
