@@ -98,7 +98,8 @@ impl Attack {
             Strategy::JamBids => 10,
             Strategy::ForgeConfirmations => 6,
             Strategy::FalseActivity | Strategy::Usurp | Strategy::ChainTrials | Strategy::DenseBursts => 4,
-            Strategy::Withhold | Strategy::Split => 3,
+            Strategy::Withhold => 8,
+            Strategy::Split => 3,
             _ => 1,
         };
         let measure_latency_s = |seed| {
