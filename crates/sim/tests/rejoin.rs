@@ -61,7 +61,7 @@ fn wiped_member_catches_up_after_all_other_keys_were_replaced() {
 fn wiped_added_depot_catches_up_although_it_knows_only_one_key_and_owns_no_slot() {
     let scenario = create_quiet_scenario(5, 500, vec![create_fault(FaultKind::Wipe, &[4], 250, 260)]);
     let changes = [Change::AddDepot, Change::ReplaceKey(1), Change::ReplaceKey(2), Change::ReplaceKey(3)];
-    for seed in 0..5 {
+    for seed in 0..20 {
         let mut simulation = start_simulation(&scenario, 1, seed);
         play_changes(&mut simulation, &changes, 50, 255);
         simulation.clear_trusted_committee(4);
