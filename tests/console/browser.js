@@ -311,6 +311,25 @@ export async function submitReceipt(page, item, quantity) {
 }
 
 /**
+ * Stops the device's clock at `unixMs`. Playwright's clock replaces `Event.timeStamp` by the time of its first read, so a
+ * loaded machine would split a scan. This keeps the native getter, which returns the times that `typeText` states.
+ * @param {Page} page
+ * @param {number} unixMs
+ */
+export async function setDeviceTime(page, unixMs) {
+  /** @param {string} script */
+  const runScript = async (script) => {
+    await page.context().addInitScript(script);
+    await page.evaluate(script);
+  };
+  await runScript(
+    "void (globalThis.nativeTimeStamp ??= Object.getOwnPropertyDescriptor(Event.prototype, 'timeStamp'))",
+  );
+  await page.clock.setFixedTime(unixMs);
+  await runScript("void Object.defineProperty(Event.prototype, 'timeStamp', globalThis.nativeTimeStamp)");
+}
+
+/**
  * The node keeps receiving the true time, so that the cluster's date stays the same for the other tests.
  * @param {Page} page
  * @param {number} durationMs
@@ -319,5 +338,5 @@ export async function advanceDeviceClock(page, durationMs) {
   await page.route("**/v1/**", (route) =>
     route.fallback({ headers: { ...route.request().headers(), "slotledger-client-time": String(Date.now()) } }),
   );
-  await page.clock.setFixedTime(Date.now() + durationMs);
+  await setDeviceTime(page, Date.now() + durationMs);
 }

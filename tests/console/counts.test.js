@@ -15,6 +15,7 @@ import {
   signIn,
   submitDialog,
   waitForText,
+  setDeviceTime,
 } from "./browser.js";
 import { waitUntil } from "./cluster.js";
 import { startFixture } from "./fixture.js";
@@ -248,7 +249,7 @@ describeOnDevices("later counts", 1, ({ depot, node, openAs }) => {
     const unblock = await blockRequests(page, "**/v1/entries");
     await openReceipt(page, "oil", { Quantity: "300" });
     await submitDialog(page);
-    await page.clock.setFixedTime(Date.parse(today) + 20_000);
+    await setDeviceTime(page, Date.parse(today) + 20_000);
     unblock();
     await clickButton(page, "No, they arrived after the count");
     await clearResults(page);

@@ -14,6 +14,7 @@ import {
   setBasket,
   submitDialog,
   waitForText,
+  setDeviceTime,
 } from "./browser.js";
 import { waitUntil } from "./cluster.js";
 import { createCard, startFixture } from "./fixture.js";
@@ -51,7 +52,7 @@ it("meets one question per stocktake and ends with the true stock", async (test)
     await node.addRunningTime(DAY_MS / 3);
     node.start();
     await node.waitUntilReady();
-    await page.clock.setFixedTime(firstUnixMs + dayIndex * DAY_MS);
+    await setDeviceTime(page, firstUnixMs + dayIndex * DAY_MS);
     await cluster.commitOperation("set-date", getDate(dayIndex));
     await page.reload();
     await openPage(page, "Stock");
