@@ -18,7 +18,7 @@ use slotledger_ceremony::NODE_CONFIG_FILE;
 use slotledger_client::{Client, ClientError, encode_path_segment};
 use slotledger_cluster::ClusterOptions;
 use slotledger_http_api::MAX_SERIES_LENGTH;
-use slotledger_ledger::{Catalog, CertifiedBlock};
+use slotledger_ledger::Catalog;
 
 const CLIENT_COUNT: u64 = 32;
 const CHECKPOINT_INTERVAL_BLOCKS: u64 = 8;
@@ -48,20 +48,6 @@ const READ_PATHS: [&str; 15] = [
 
 /// By path and height, the hash of the first reply.
 static REPLY_HASHES: Mutex<BTreeMap<(&str, u64), blake3::Hash>> = Mutex::new(BTreeMap::new());
-
-/// The leader's certificate replaces the one that a node has summed for its last block (rule A5), at the same height.
-fn remove_last_certificate(history: &[u8]) -> Vec<u8> {
-    let mut offset = 0;
-    loop {
-        let (length, remainder) = history[offset..].split_first_chunk().unwrap();
-        let length = u32::from_be_bytes(*length) as usize;
-        if length == remainder.len() {
-            let CertifiedBlock { block, block_hash, state_root, .. } = CertifiedBlock::from_bytes(remainder).unwrap();
-            return [&history[..offset], format!("{block:?}").as_bytes(), &block_hash, &state_root].concat();
-        }
-        offset += size_of::<u32>() + length;
-    }
-}
 
 struct LoadClient {
     client: Client,
@@ -115,9 +101,7 @@ impl LoadClient {
         let mut body = response.into_body().read_to_vec().unwrap();
         if ["/v1/genesis", "/v1/session"].contains(&path) {
             return Ok(());
-        } else if path == "/v1/history" {
-            body = remove_last_certificate(&body);
-        } else {
+        } else if path != "/v1/history" {
             let mut reply: Value = serde_json::from_slice(&body)?;
             assert_eq!(reply["height"], height, "{path}");
             // It counts the pending entries, so it changes between two blocks.

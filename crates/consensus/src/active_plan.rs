@@ -47,7 +47,6 @@ pub struct ActivePlan {
     forwarder: Option<Forwarder>,
     tally: Tally,
     is_summing: bool,
-    has_tried_commit: bool,
     /// The length of an aggregate's window.
     aggregate_us: i64,
     /// The end of the last vote window, until it has passed.
@@ -125,7 +124,6 @@ impl ActivePlan {
             forwarder: find_last_window(&own_windows, &[Duty::Forward]).map(|_| Forwarder::default()),
             tally: Tally::default(),
             is_summing: false,
-            has_tried_commit: false,
             aggregate_us: timing.get_window_us(timing.get_aggregate_bytes()),
             votes_end: last_vote.map(|window| window.start + timing.get_window_us(window.body_bytes)),
             sum_end,
@@ -311,13 +309,6 @@ impl ActivePlan {
             && !self.is_summing
             && self.tally.count_unverified_signers() >= min_count;
         self.is_summing |= is_due;
-        is_due.then(|| self.tally.clone())
-    }
-
-    /// Returns the votes to verify for an early commit, once per plan, when they claim `quorum` signers (rule A5).
-    pub fn start_early_commit(&mut self, quorum: usize) -> Option<Tally> {
-        let is_due = !self.has_tried_commit && self.tally.get_claimed_signers().len() >= quorum;
-        self.has_tried_commit |= is_due;
         is_due.then(|| self.tally.clone())
     }
 

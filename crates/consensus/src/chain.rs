@@ -258,15 +258,6 @@ impl Chain {
         block
     }
 
-    /// Replaces the certificate of `candidate`, if that is the last committed block. Returns whether it has changed.
-    pub fn replace_certificate(&mut self, candidate: &Candidate, certificate: Certificate) -> bool {
-        let is_last = self.view.ledger.block_hash() == candidate.hash();
-        self.recent_blocks.front_mut().filter(|_| is_last).is_some_and(|recent| {
-            let bytes = CertifiedBlock { certificate, ..recent.decode_block() }.to_bytes();
-            std::mem::replace(&mut recent.bytes, bytes) != recent.bytes
-        })
-    }
-
     /// Skips to the verified state `ledger`.
     pub fn install(&mut self, ledger: Ledger) {
         self.view = ChainView { ledger, candidates: VecDeque::new(), tip: None, models: Vec::new() };

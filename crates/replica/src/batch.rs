@@ -1,7 +1,7 @@
 //! The writes that share one sync, and what each of them changes in the store.
 
 use slotledger_core_api::{CertifiedState, Commit, Installation, SubmissionNumber, Write, WriteId};
-use slotledger_ledger::{Certificate, Committee, CommitteeChange, Header, Ledger};
+use slotledger_ledger::{Committee, CommitteeChange, Header, Ledger};
 
 use crate::records::{Position, Submission, SubmissionState};
 use crate::store::Transaction;
@@ -41,8 +41,6 @@ pub struct WriteBatch {
     pub abandoned_tickets: Vec<SubmissionNumber>,
     /// Consecutive blocks and installed checkpoints.
     pub chain_steps: Vec<ChainStep>,
-    /// Certificates that replace those of the blocks at these heights, after `chain_steps`.
-    pub certificates: Vec<(u64, Certificate)>,
     /// The state after the last of `chain_steps`.
     pub ledger: Option<Box<Ledger>>,
     /// The latest state among `chain_steps` that is due to become a checkpoint. It is no part of the transaction.
@@ -72,7 +70,6 @@ impl WriteBatch {
             Write::VoteRecord(bytes) => self.vote_record = Some(bytes),
             Write::AirtimeMarker(is_present) => self.airtime_marker = Some(is_present),
             Write::Commit(commit) => self.chain_steps.push(ChainStep::Commit(commit)),
-            Write::Certificate(height, certificate) => self.certificates.push((height, *certificate)),
             Write::Checkpoint(state) => self.checkpoint = Some(state),
             Write::StartDownload(bytes) => self.download = DownloadUpdate { is_replacement: true, bytes },
             Write::ExtendDownload(bytes) => self.download.bytes.extend(bytes),
@@ -105,7 +102,6 @@ impl WriteBatch {
         self.submissions.extend(later.submissions);
         self.abandoned_tickets.extend(later.abandoned_tickets);
         self.chain_steps.extend(later.chain_steps);
-        self.certificates.extend(later.certificates);
         self.checkpoint = later.checkpoint.or(self.checkpoint.take());
         if later.download.is_replacement {
             self.download = later.download;
@@ -133,9 +129,6 @@ impl WriteBatch {
                     *committee = installation.state.ledger.committee().clone();
                 }
             }
-        }
-        for (height, certificate) in &self.certificates {
-            transaction.replace_certificate(*height, certificate)?;
         }
         if self.download.is_replacement {
             transaction.clear_download()?;

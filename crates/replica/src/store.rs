@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use slotledger_core_api::{Commit, SubmissionNumber};
 use slotledger_ledger::{
-    Card, Certificate, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory, ItemIndex, Ledger, PastEntry,
+    Card, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory, ItemIndex, Ledger, PastEntry,
 };
 
 use crate::records::{Candidate, Gap, Submission, SubmissionState};
@@ -104,8 +104,6 @@ pub trait Transaction {
     fn insert_unmatched_entry(&mut self, content: &EncodedEntry, height: u64) -> Result<(), Self::Error>;
     /// Appends the next block.
     fn insert_block(&mut self, commit: &Commit) -> Result<(), Self::Error>;
-    /// Replaces the certificate of the stored block at `height`.
-    fn replace_certificate(&mut self, height: u64, certificate: &Certificate) -> Result<(), Self::Error>;
     /// Appends a gap.
     fn insert_gap(&mut self, gap: &Gap) -> Result<(), Self::Error>;
     /// Records `change` and its result `committee`.

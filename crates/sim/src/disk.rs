@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use slotledger_core_api::{BlockStore, Checkpoint, Commit, RETAINED_CHECKPOINT_COUNT, SubmissionNumber};
 use slotledger_ledger::{
-    Card, Certificate, CertifiedBlock, CommitProof, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory,
-    ItemIndex, Ledger, PastEntry,
+    Card, CertifiedBlock, CommitProof, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory, ItemIndex, Ledger,
+    PastEntry,
 };
 use slotledger_replica::{Candidate, Gap, Store, Submission, SubmissionState, Transaction, WriteBatch};
 
@@ -287,14 +287,6 @@ impl Transaction for Disk {
             };
             self.past_entries.insert(entry.sequence, (commit.header.height, entry));
         }
-        Ok(())
-    }
-
-    fn replace_certificate(&mut self, height: u64, certificate: &Certificate) -> Result<(), String> {
-        let mut chain = self.chain.lock();
-        let block =
-            chain.blocks.get_mut(&height).ok_or(format!("replaced the certificate of missing block {height}"))?;
-        Arc::make_mut(block).certificate = *certificate;
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use slotledger_core_api::{Commit, Installation};
 use slotledger_crypto::{Digest, NodeIndex, Scheme};
-use slotledger_ledger::{Certificate, CertifiedBlock, Committee, Ledger};
+use slotledger_ledger::{CertifiedBlock, Committee, Ledger};
 
 /// The history that the honest nodes have committed so far.
 pub struct SafetyChecker {
@@ -57,13 +57,6 @@ impl SafetyChecker {
             self.committees.push((height, commit.next_committee.clone()));
         }
         Ok(())
-    }
-
-    /// Checks `certificate`, which replaces that of the committed block at `height`.
-    pub fn check_replacement(&mut self, height: u64, certificate: Certificate) -> Result<(), String> {
-        let block =
-            self.blocks.get(&height).ok_or(format!("replaced the certificate of uncommitted block {height}"))?;
-        self.check_new_certificate(&CertifiedBlock { certificate, ..(**block).clone() })
     }
 
     /// Checks the certificate of `block` unless it is the last one seen at that height, which most nodes store.

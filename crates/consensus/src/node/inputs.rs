@@ -90,9 +90,6 @@ impl Core for Node {
             }
             Computed::Ballot(result, request_time) => self.open_ballot(result, request_time),
             Computed::Certificate(Some((ballot, votes))) => self.apply_certificate(&ballot, votes),
-            Computed::EarlyCertificate(result) => {
-                result.into_iter().for_each(|(ballot, votes)| self.commit_early(&ballot, votes))
-            }
             Computed::Sum(plan_id, summation) => self.apply_sum(plan_id, &summation),
             Computed::Download(downloader, outcome) => self.apply_download(downloader, *outcome),
             Computed::Segment(segment) => self.apply_segment(*segment),

@@ -30,8 +30,6 @@ pub enum Computed {
     /// A ballot with this node's signature, and the time at which its evaluation was requested.
     Ballot(Result<(Arc<Ballot>, Signature), ProposalError>, LocalTime),
     Certificate(Option<(Arc<Ballot>, Aggregate)>),
-    /// A quorum's votes that this node has summed itself.
-    EarlyCertificate(Option<(Arc<Ballot>, Aggregate)>),
     Attestation(Option<Box<AttestedBlock>>),
     /// A term in which an honest node has voted.
     Support(Option<Support>),

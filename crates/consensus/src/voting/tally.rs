@@ -74,14 +74,6 @@ impl Tally {
         bases.map(|base| base.union(&self.voters)).max_by_key(NodeSet::len).unwrap_or_default()
     }
 
-    /// Returns the unverified sum that has [`Tally::get_claimed_signers`].
-    pub fn compute_claimed_sum(&self, scheme: &Scheme) -> Option<Aggregate> {
-        let bases = self.aggregates.iter().map(|(_, aggregate)| *aggregate).chain(self.sum);
-        let base = bases.max_by_key(|base| base.signers.union(&self.voters).len());
-        let is_new = |(voter, _): &(NodeIndex, Signature)| base.is_none_or(|base| !base.signers.contains(*voter));
-        add_votes(scheme, base, &Vec::from_iter(self.votes.iter().copied().filter(is_new)))
-    }
-
     /// Adds the direct votes to the aggregate with which they give the most signers. That takes one call of `verify`,
     /// unless something is invalid. The votes of `suspects` are checked apart, which shortens the search.
     pub fn compute_sum(

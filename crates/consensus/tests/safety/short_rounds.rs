@@ -1,11 +1,11 @@
-//! The mechanisms that shorten a round on a clean channel (rules A5, D9 and E7).
+//! The mechanisms that shorten a round on a clean channel (rules A4, D9, E7 and G4).
 
 use slotledger_consensus::batch::{Envelope, MAC_BYTES, PAIR_KEY_DOMAIN};
 use slotledger_consensus::dissemination::erasure::{Encoder, compute_object_id, get_repair_index};
 use slotledger_consensus::statement::get_plan_message;
 use slotledger_consensus::wire::*;
 use slotledger_core_api::Core;
-use slotledger_crypto::{Aggregate, NodeIndex, NodeSet};
+use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_link::GridTime;
 
 use crate::harness::{LEADER, PEERS, Script, TARGET, create_issue, create_key};
@@ -258,12 +258,9 @@ fn an_entry_that_arrives_after_the_plan_still_uses_its_windows() {
     }
 }
 
-/// Polls the target to finalize a block with a batch of `depot`. A relay then sends the sum that `create_votes` makes
-/// of the ballot's message. Returns the script, the proposal's identifier and the message.
-fn relay_aggregate(
-    depot: NodeIndex,
-    create_votes: impl Fn(&Script, &[u8]) -> Aggregate,
-) -> (Script, ObjectId, Vec<u8>) {
+/// Polls the target to finalize a block with a batch of `depot`. A relay then sends a sum that makes a quorum with the
+/// target's vote. Returns the script, the proposal's identifier and the ballot's message.
+fn relay_aggregate(depot: NodeIndex) -> (Script, ObjectId, Vec<u8>) {
     let mut script = Script::new();
     script.submit_issues(&[1]);
     let block = Script::execute_batch(&script.get_ledger(), depot, vec![create_issue(1)]);
@@ -283,28 +280,20 @@ fn relay_aggregate(
     ];
     script.send_plan(Plan { proposal: Some(id), relays: vec![2], sections, ..Plan::default() }, LEADER);
     let message = script.host.node.ballot().unwrap().message.clone();
-    let frame = Frame::Aggregate(id[0], create_votes(&script, &message));
+    let frame = Frame::Aggregate(id[0], script.sign_aggregate(&[1, 2], &message));
     script.host.deliver_in_window(2, &frame);
     (script, id, message)
 }
 
 #[test]
-fn a_depot_commits_its_entries_from_overheard_votes_and_then_stores_the_published_certificate() {
-    let (mut script, id, message) = relay_aggregate(TARGET, |script, message| script.sign_aggregate(&[1, 2], message));
-    assert_eq!(script.host.disk.blocks[1].certificate.aggregate.signers, NodeSet::full(3));
-
-    let votes = script.sign_aggregate(&PEERS, &message);
-    script.run_plan(Plan { proposal: Some(id), certificate: Some(Votes(votes)), ..Plan::default() });
-    assert_eq!(script.host.disk.blocks[1].certificate.aggregate, votes);
-    assert_eq!(script.host.node.chain().get_block(2).unwrap().certificate.aggregate, votes);
-}
-
-#[test]
-fn a_depot_commits_early_only_its_own_entries_and_only_with_a_valid_quorum() {
-    let get_height = |(script, ..): (Script, _, _)| script.get_ledger().height();
-    assert_eq!(get_height(relay_aggregate(LEADER, |script, message| script.sign_aggregate(&PEERS, message))), 1);
-    assert_eq!(get_height(relay_aggregate(TARGET, |script, message| script.sign_aggregate(&[2], message))), 1);
-    for index in 1..3 {
-        assert_eq!(get_height(relay_aggregate(TARGET, |script, message| script.list_invalid_votes(message)[index])), 1);
+fn depots_with_and_without_entries_stay_at_one_height_until_the_leader_publishes_its_certificate() {
+    let mut polls = [TARGET, LEADER].map(relay_aggregate);
+    polls.iter_mut().for_each(|(script, ..)| script.finish_plan());
+    let heights = polls.each_ref().map(|(script, ..)| script.get_ledger().height());
+    assert_eq!(heights, [1, 1], "a failure of the leader would split the nodes");
+    for (mut script, id, message) in polls {
+        let votes = script.sign_aggregate(&PEERS, &message);
+        script.run_plan(Plan { proposal: Some(id), certificate: Some(Votes(votes)), ..Plan::default() });
+        assert_eq!(script.host.disk.blocks[1].certificate.aggregate, votes);
     }
 }

@@ -81,7 +81,7 @@ pub(super) struct HistoryParameters {
 ///
 /// For each block the body has a 32-bit big-endian length and the block's binary encoding. It ends at `limit`, at
 /// about 1 MiB, before a gap or at the node's height, which is in the header `Slotledger-Height`. A block can have
-/// several valid certificates, and that of the last one may still be replaced, so compare blocks by their hashes.
+/// several valid certificates, so compare blocks by their hashes.
 #[utoipa::path(get, path = "/v1/history", params(HistoryParameters, ReadParameters), responses(
     (status = 200, description = "The blocks", content_type = "application/octet-stream"),
     (status = 410, description = "`from_height` is in a gap of this node's history"),

@@ -129,7 +129,7 @@ impl StoredBlock {
         Self { block, effects_hash, salt: commit.salt, effects, rejections }.into_row()
     }
 
-    pub(super) fn into_row(mut self) -> Vec<u8> {
+    fn into_row(mut self) -> Vec<u8> {
         let mut bytes = self.encode_fields();
         if bytes.len() > MAX_UNCOMPRESSED_BYTES {
             self.convert_indexes(|previous_index, index| index.wrapping_sub(std::mem::replace(previous_index, index)));

@@ -2,7 +2,7 @@
 
 use rusqlite::{Connection, Params};
 use slotledger_core_api::{Commit, SubmissionNumber};
-use slotledger_ledger::{Certificate, Committee, CommitteeChange, EncodedEntry};
+use slotledger_ledger::{Committee, CommitteeChange, EncodedEntry};
 use slotledger_replica::{Gap, Submission, SubmissionState, Transaction};
 
 use super::daily_issues;
@@ -65,14 +65,6 @@ impl Transaction for SqlTransaction<'_> {
         )?;
         updates::index_commit(self.0, commit)?;
         daily_issues::add_issues(self.0, commit)
-    }
-
-    fn replace_certificate(&mut self, height: u64, certificate: &Certificate) -> Result<(), StorageFault> {
-        let mut statement = self.0.prepare_cached("SELECT data FROM blocks WHERE height = ?1")?;
-        let mut stored =
-            StoredBlock::decode_row(height, &statement.query_row([height], |row| row.get::<_, Vec<u8>>(0))?)?;
-        stored.block.certificate = *certificate;
-        self.execute_statement("UPDATE blocks SET data = ?2 WHERE height = ?1", (height, stored.into_row()))
     }
 
     fn insert_gap(&mut self, gap: &Gap) -> Result<(), StorageFault> {

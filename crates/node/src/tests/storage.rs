@@ -51,25 +51,6 @@ fn second_process_is_refused_until_the_first_stops() {
 }
 
 #[test]
-fn replaced_certificate_leaves_the_rest_of_its_block_unchanged() {
-    let depot = create_depot_with_history();
-    let height = depot.blocks.len() as u64;
-    let read_block = || Reader::open(&depot.config.data_dir).unwrap().get_existing_block(height).unwrap();
-    let mut expected = read_block();
-    expected.block.certificate.round += 1;
-    let batch = WriteBatch { certificates: vec![(height, expected.block.certificate)], ..WriteBatch::default() };
-    open_storage(&depot).unwrap().writer.write_batch(&batch).unwrap();
-    let stored = read_block();
-    assert_eq!(
-        (&stored.block, stored.effects_hash, stored.salt),
-        (&expected.block, expected.effects_hash, expected.salt)
-    );
-    assert!(
-        (0..stored.block.block.count_entries()).all(|index| stored.get_outcome(index) == expected.get_outcome(index))
-    );
-}
-
-#[test]
 fn directory_of_another_depot_chain_or_version_is_refused() {
     let depot = create_depot_with_history();
     let other_genesis = Genesis::from_parameters(create_parameters(5)).unwrap();

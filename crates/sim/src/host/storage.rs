@@ -56,11 +56,6 @@ impl Host {
                 process.queued_rows.remove(&ticket);
             }
         }
-        for &(height, certificate) in batch.certificates.iter().filter(|_| self.is_honest) {
-            if let Err(cause) = world.safety.check_replacement(height, certificate) {
-                return world.report_violation(self.index, cause);
-            }
-        }
         process.write_buffer.push(batch);
     }
 
@@ -107,9 +102,6 @@ impl Host {
                     world.profile.installation_count += 1;
                 }
             }
-        }
-        for &(height, _) in &batch.certificates {
-            self.disk.chain.lock().blocks.entry(height).and_modify(|block| world.safety.intern_block(block));
         }
         batch.checkpoint.iter().for_each(|state| self.store_checkpoint(world, state));
         Ok(())
