@@ -184,6 +184,13 @@ fn random_meets_the_deadline() {
     check_deadline("random", seeds, "late entries in random scenarios");
 }
 
+/// The median wait is 15 s. It is 20 s if the spammers' grants grow with the duration of the last poll.
+#[test]
+fn spam_does_not_lengthen_the_round_that_sizes_its_grants() {
+    let p50_s = measure_figures("spam_in_valley", SEED).latency_s.p50;
+    assert!(p50_s <= 17.5, "the median wait is {p50_s} s");
+}
+
 /// Plays the template `name` after `edit_scenario`, and returns the checker's failures.
 fn list_failures(name: &str, edit_scenario: fn(&mut Scenario), seed: u64) -> Vec<String> {
     let (mut scenario, _) = load_template(name).generate(seed).unwrap();
@@ -449,6 +456,7 @@ define_tests! {
     small,
     small_mixed,
     spam,
+    spam_in_valley,
     sudden_crash,
     time_lie,
     valley,

@@ -34,6 +34,16 @@ fn summary_supplies_missed_requests_unless_it_contradicts_heard_ones() {
 }
 
 #[test]
+fn summary_keeps_an_endless_request_endless_and_starts_none() {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let relay = create_peers((0..2).map(|depot| (depot, SizeClass::MAX.to_bytes())));
+    let summary = relay.build_summary(NodeSet::full(2), START, 60, &mut rng);
+    let mut leader = create_peers([(0, SizeClass::MAX.to_bytes()), (1, 9)].into_iter());
+    assert!(leader.record_summary(2, &summary, 0, START + 1, START + 1));
+    assert_eq!([0, 1].map(|depot| leader[depot].progress.report().request == SizeClass::MAX), [true, false]);
+}
+
+#[test]
 fn old_heartbeats_of_laggards_do_not_make_an_honest_summary_false() {
     let (mut relay, mut leader) = (create_peers(std::iter::empty()), create_peers((0..10).map(|depot| (depot, 9))));
     for node in 0..10 {
