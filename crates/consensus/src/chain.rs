@@ -9,7 +9,7 @@ use std::sync::Arc;
 use slotledger_core_api::{BlockStore, Options, SetupError};
 use slotledger_crypto::Digest;
 use slotledger_ledger::{Block, BlockError, Certificate, CertifiedBlock, EncodedEntry, Execution, Ledger};
-use slotledger_row_codec::RowModel;
+use slotledger_row_codec::{MAX_RECORDED_ROW_COUNT, RowModel};
 
 use crate::wire::{Attestation, HashPrefix};
 
@@ -18,9 +18,7 @@ const MODEL_INTERVAL_BLOCKS: u64 = 8;
 /// The most heights by which a block that is being collected can be above a synchronized node's committed one.
 const PIPELINE_DEPTH: u64 = 3;
 const MAX_TRAINING_BLOCKS: u64 = 32;
-const MAX_TRAINING_ENTRIES: usize = 1500;
-/// Limits a spammer's influence on the model.
-const MAX_TRAINING_ENTRIES_PER_BATCH: usize = 16;
+const MAX_TRAINING_ENTRIES: usize = 6000;
 const MAX_CANDIDATE_COUNT: usize = 8;
 /// The latest commits stay in memory, since the disk may not have them yet.
 const RECENT_BLOCK_COUNT: usize = 64;
@@ -141,7 +139,7 @@ impl RecentBlock {
     fn new(certified: &CertifiedBlock) -> Self {
         let batches = certified.block.batches.iter();
         let training_batches =
-            batches.map(|batch| batch.entries.iter().take(MAX_TRAINING_ENTRIES_PER_BATCH).cloned().collect());
+            batches.map(|batch| batch.entries.iter().take(MAX_RECORDED_ROW_COUNT).cloned().collect());
         Self { bytes: certified.to_bytes(), training_batches: training_batches.collect() }
     }
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use slotledger_ledger::{
     Beneficiary, Confirm, EncodedEntry, Entry, Issue, Line, REGISTER_INDEX_BASE, Receive, Transfer, WriteOff,
 };
-use slotledger_row_codec::{RowModel, RowStatistics};
+use slotledger_row_codec::{MAX_RECORDED_ROW_COUNT, RowModel, RowStatistics};
 
 const REGISTER_SIZE: u64 = 200_000;
 
@@ -46,7 +46,7 @@ fn measure_model(batches: &[Batch], max_training_row_count: usize) -> Result<()>
     for batch in training_batches {
         if training_row_count < max_training_row_count {
             statistics.record_batch(batch);
-            training_row_count += batch.len();
+            training_row_count += batch.len().min(MAX_RECORDED_ROW_COUNT);
         }
     }
     let (record_ns, start) = (start.elapsed().as_nanos() as usize / training_row_count.max(1), Instant::now());
@@ -76,7 +76,7 @@ fn main() -> Result<()> {
         let row_bytes = entries.iter().map(|entry| entry.as_bytes().len()).sum::<usize>() as f64 / entries.len() as f64;
         let batch_rows = entries.len() as f64 / batches.len() as f64;
         println!("register {has_register}: {batch_rows:.1} rows/batch, {row_bytes:.2} bytes/row uncompressed");
-        [0, 100, 1000, 10_000].into_iter().try_for_each(|row_count| measure_model(&batches, row_count))?;
+        [0, 100, 1500, 3000, 6000, 12_000].into_iter().try_for_each(|row_count| measure_model(&batches, row_count))?;
     }
     Ok(())
 }

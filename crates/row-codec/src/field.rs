@@ -49,11 +49,17 @@ pub struct TableKey {
 
 /// Encodes, decodes or counts fields. Arguments and results follow the convention of [`SymbolCoder`].
 pub trait FieldCoder {
-    /// Codes `value` with the statistics of `field` in `context`.
-    fn code_value(&mut self, field: Field, context: u32, value: u64) -> u64;
+    /// Codes `value` with the statistics of `field` in `context`. It differs from `excluded`.
+    fn code_other_value(&mut self, field: Field, context: u32, value: u64, excluded: Option<u64>) -> u64;
+    /// Codes a `flag` that is false `odds` times as often as it is true.
+    fn code_rare_flag(&mut self, odds: u64, flag: bool) -> bool;
     fn code_number(&mut self, field: NumberField, value: u64) -> u64;
     /// Codes an incompressible byte.
     fn code_raw_byte(&mut self, byte: u8) -> u8;
+
+    fn code_value(&mut self, field: Field, context: u32, value: u64) -> u64 {
+        self.code_other_value(field, context, value, None)
+    }
 
     fn code_flag(&mut self, field: Field, context: u32, flag: bool) -> bool {
         self.code_value(field, context, flag.into()) != 0

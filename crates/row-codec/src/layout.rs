@@ -12,6 +12,9 @@ use crate::{
     row::{Kind, Row, RowLine},
 };
 
+/// Later rows of a batch train no model, which bounds the influence of one depot. From this many rows on, the end of a
+/// batch therefore has a fixed probability, which falls with the row count.
+pub const MAX_RECORDED_ROW_COUNT: usize = 16;
 /// Longer visits share one context, as do first items with a higher index.
 const MAX_SMALL_CONTEXT: u32 = 8;
 /// The size of the direct-mapped cache of each item's latest line in the batch.
@@ -66,12 +69,14 @@ impl Position {
         let Self { row_count, visit_row_count } = self;
         let (is_same_visit, is_end) = (transition == Transition::SameVisit, transition == Transition::End);
         if visit_row_count > 0 && coder.code_flag(Field::ContinuesVisit, visit_row_count, is_same_visit) {
-            Transition::SameVisit
-        } else if row_count > 0 && coder.code_flag(Field::EndsBatch, row_count.ilog2() / 2, is_end) {
-            Transition::End
-        } else {
-            Transition::NewVisit
+            return Transition::SameVisit;
         }
+        let is_end = match row_count {
+            0 => false,
+            1..MAX_RECORDED_ROW_COUNT => coder.code_flag(Field::EndsBatch, row_count.ilog2() / 2, is_end),
+            _ => coder.code_rare_flag(row_count as u64 / 2, is_end),
+        };
+        if is_end { Transition::End } else { Transition::NewVisit }
     }
 }
 
@@ -168,9 +173,10 @@ impl BatchState {
         let cache_entry = &mut self.line_cache[usize::from(item) % LINE_CACHE_SIZE];
         let cached = cache_entry.take().filter(|cached| cached.item == line.item);
         let quantity_field = if kind.is_issue() { Field::IssuedQuantity } else { Field::OtherQuantity };
-        line.quantity = (cached.as_ref().map(|cached| cached.quantity))
-            .filter(|&quantity| coder.code_flag(Field::RepeatsQuantity, 0, quantity == line.quantity))
-            .unwrap_or_else(|| coder.code_value(quantity_field, item.into(), line.quantity));
+        line.quantity = match cached.as_ref().map(|cached| cached.quantity) {
+            Some(quantity) if coder.code_flag(Field::RepeatsQuantity, 0, quantity == line.quantity) => quantity,
+            excluded => coder.code_other_value(quantity_field, item.into(), line.quantity, excluded),
+        };
         if has_lots {
             match cached.filter(|cached| coder.code_flag(Field::RepeatsLot, 0, is_same_text(&cached.lot, &line.lot))) {
                 Some(cached) => line.lot = cached.lot,

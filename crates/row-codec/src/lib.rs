@@ -5,6 +5,7 @@
 //! checksum, so hashes and signatures must cover the decoded entries.
 
 mod coder;
+mod exclusion;
 mod field;
 mod layout;
 mod row;
@@ -23,7 +24,7 @@ use self::{
     sharing::{SharedResults, get_or_train_model},
     tables::{ModelCoder, Tables},
 };
-pub use self::{sharing::set_model_sharing, statistics::RowStatistics};
+pub use self::{layout::MAX_RECORDED_ROW_COUNT, sharing::set_model_sharing, statistics::RowStatistics};
 
 /// The most entries that one encoded byte yields. The encoder pads a denser batch.
 pub const MAX_ENTRIES_PER_BYTE: usize = 2;

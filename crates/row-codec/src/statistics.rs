@@ -6,12 +6,10 @@ use slotledger_ledger::EncodedEntry;
 use crate::{
     coder::count_bits,
     field::{Field, FieldCoder, NumberField, TableKey},
-    layout::BatchState,
+    layout::{BatchState, MAX_RECORDED_ROW_COUNT},
     row::Row,
 };
 
-/// Later rows of a batch are not recorded, which bounds the influence of one depot.
-const MAX_RECORDED_ROW_COUNT: usize = 64;
 /// With more distinct values than this, all counts are halved and the rarest values are dropped.
 const MAX_VALUE_COUNT: usize = 16_384;
 
@@ -36,13 +34,13 @@ impl RowStatistics {
         Self::default()
     }
 
-    /// Records one depot's batch, up to its 64th entry.
+    /// Records one depot's batch, up to [`MAX_RECORDED_ROW_COUNT`] entries. A caller may drop the later ones.
     pub fn record_batch(&mut self, entries: &[EncodedEntry]) {
         let mut state = BatchState::default();
         for entry in entries.iter().take(MAX_RECORDED_ROW_COUNT) {
             state.code_row(self, Some(Row::from_entry(entry)));
         }
-        if (1..=MAX_RECORDED_ROW_COUNT).contains(&entries.len()) {
+        if (1..MAX_RECORDED_ROW_COUNT).contains(&entries.len()) {
             state.position().code_end(self);
         }
         while self.value_counts.len() > MAX_VALUE_COUNT {
@@ -55,7 +53,7 @@ impl RowStatistics {
 }
 
 impl FieldCoder for RowStatistics {
-    fn code_value(&mut self, field: Field, context: u32, value: u64) -> u64 {
+    fn code_other_value(&mut self, field: Field, context: u32, value: u64, _excluded: Option<u64>) -> u64 {
         for key in field.get_table_keys(context) {
             let count = self.value_counts.entry((key, value)).or_default();
             *count = count.saturating_add(1);
@@ -73,6 +71,10 @@ impl FieldCoder for RowStatistics {
         let range = self.ranges.entry((field, bit_count)).or_insert(ObservedRange { min: value, max: value, count: 0 });
         *range = ObservedRange { min: range.min.min(value), max: range.max.max(value), count: range.count + 1 };
         value
+    }
+
+    fn code_rare_flag(&mut self, _odds: u64, flag: bool) -> bool {
+        flag
     }
 
     fn code_raw_byte(&mut self, byte: u8) -> u8 {

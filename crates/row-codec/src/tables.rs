@@ -2,11 +2,11 @@
 
 use std::{cmp::Reverse, ops::RangeInclusive};
 
-use constriction::stream::model::ContiguousCategoricalEntropyModel;
 use foldhash::HashMap;
 
 use crate::{
     coder::{PRECISION, SymbolCoder, count_bits},
+    exclusion::{Distribution, Exclusion},
     field::{Field, FieldCoder, NumberField, TableKey},
     statistics::{ObservedRange, RowStatistics},
 };
@@ -17,8 +17,6 @@ const MAX_TABLE_VALUE_COUNT: usize = 512;
 const MIN_ESCAPE_PROBABILITY: u64 = 1 << (PRECISION - 10);
 /// Fewer values do not predict a range.
 const MIN_RANGE_SAMPLE_COUNT: u64 = 4;
-
-type Distribution = ContiguousCategoricalEntropyModel<u32, Vec<u32>, PRECISION>;
 
 /// Returns a distribution with one symbol for each of `weights`, and an escape symbol with the rest of `total_weight`.
 fn create_distribution(weights: impl ExactSizeIterator<Item = u64>, total_weight: u64) -> Distribution {
@@ -104,11 +102,15 @@ impl<'a, Symbols> ModelCoder<'a, Symbols> {
 }
 
 impl<Symbols: SymbolCoder> FieldCoder for ModelCoder<'_, Symbols> {
-    fn code_value(&mut self, field: Field, context: u32, value: u64) -> u64 {
+    fn code_other_value(&mut self, field: Field, context: u32, value: u64, excluded: Option<u64>) -> u64 {
         for key in field.get_table_keys(context) {
             let Some(ValueTable { values, distribution }) = self.tables.value_tables.get(&key) else { continue };
             let symbol = values.binary_search(&value).unwrap_or(values.len());
-            if let Some(&value) = values.get(self.symbols.code_symbol(distribution, symbol)) {
+            let symbol = match excluded.and_then(|excluded| values.binary_search(&excluded).ok()) {
+                Some(excluded) => self.symbols.code_symbol(Exclusion::new(distribution, excluded), symbol),
+                None => self.symbols.code_symbol(distribution, symbol),
+            };
+            if let Some(&value) = values.get(symbol) {
                 return value;
             }
         }
@@ -124,6 +126,10 @@ impl<Symbols: SymbolCoder> FieldCoder for ModelCoder<'_, Symbols> {
             return start.saturating_add(self.symbols.code_uniform(values.end() - start, value.saturating_sub(start)));
         }
         bit_count.checked_sub(1).map_or(0, |shift| 1 << shift | self.symbols.code_low_bits(shift, value))
+    }
+
+    fn code_rare_flag(&mut self, odds: u64, flag: bool) -> bool {
+        self.symbols.code_symbol(create_distribution([odds].into_iter(), odds + 1), flag.into()) != 0
     }
 
     fn code_raw_byte(&mut self, byte: u8) -> u8 {

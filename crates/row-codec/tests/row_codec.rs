@@ -9,7 +9,8 @@ use slotledger_ledger::{
     Beneficiary, Confirm, EncodedEntry, Entry, Issue, Line, MAX_CARD_NUMBER, MAX_QUANTITY, REGISTER_INDEX_BASE,
 };
 use slotledger_row_codec::{
-    MAX_ENTRIES_PER_BYTE, MAX_EXPANSION_FACTOR, RowDecodeError, RowModel, RowStatistics, set_model_sharing,
+    MAX_ENTRIES_PER_BYTE, MAX_EXPANSION_FACTOR, MAX_RECORDED_ROW_COUNT, RowDecodeError, RowModel, RowStatistics,
+    set_model_sharing,
 };
 
 type Batch = Vec<EncodedEntry>;
@@ -180,7 +181,7 @@ fn equal_histories_give_equal_models_after_rare_values_are_dropped() {
 fn the_radio_format_is_pinned() {
     let batches = generate_counter_batches(4, 0, 1_000_000_000);
     let encodings = [RowModel::new(), train_model(&batches)].map(|model| hex::encode(model.encode(&batches[1])));
-    assert_eq!(encodings, ["5db2e927f4e67f0ce79a6b1c80", "a06b9ab158c93dab7d80"]);
+    assert_eq!(encodings, ["5db2e927f4e67f0ce79a6b1c80", "a06b9ab158c93dab7e80"]);
 }
 
 #[test]
@@ -216,4 +217,45 @@ fn shared_model_is_reused_only_for_equal_batches_and_gives_the_same_results() {
         assert_eq!(shared_model.decode(&bytes[1..]), private_model.decode(&bytes[1..]));
     }
     set_model_sharing(false);
+}
+
+/// Returns the bytes per row of batches of 30 visits, under a model of batches that `select_training` derives from such.
+fn measure_long_batches(
+    create_entries: impl Fn(&mut ChaCha8Rng, &[Line]) -> Batch,
+    select_training: fn(Vec<Batch>) -> Vec<Batch>,
+) -> f64 {
+    let [training, batches] = [1, 2].map(|seed| generate_visits(seed, &create_entries));
+    measure_row_bytes(&train_model(&select_training(training)), &merge_batches(batches))
+}
+
+fn merge_batches(batches: Vec<Batch>) -> Vec<Batch> {
+    batches.chunks(20).map(<[_]>::concat).collect()
+}
+
+#[test]
+fn long_batches_stay_near_their_entropy_after_short_or_truncated_training_batches() {
+    let truncate_batches = |batches: Vec<Batch>| {
+        batches.chunks(10).map(|part| part.concat().into_iter().take(MAX_RECORDED_ROW_COUNT).collect()).collect()
+    };
+    // A visit has a card, one of 5 line counts, and on average 3 lines with one of 10 quantities.
+    let visit_bytes = |card_count: u64| ((card_count as f64 * 5.0).log2() + 3.0 * 10_f64.log2()) / 8.0;
+    for select_training in [|batches| batches, truncate_batches] as [fn(_) -> _; 2] {
+        for (first_card, card_count) in [(0, 1_000_000_000), (REGISTER_INDEX_BASE, 200_000)] {
+            let draw_card = |rng: &mut ChaCha8Rng| first_card + rng.random_range(0..card_count);
+            let create_rows = |rng: &mut ChaCha8Rng, lines: &[Line]| {
+                let card = draw_card(rng);
+                lines.chunks(1).map(|line| create_issue(card, line)).collect()
+            };
+            let create_basket = |rng: &mut ChaCha8Rng, lines: &[Line]| {
+                let add_lot = |line: &Line| Line { lot: Some("B-2027".parse().unwrap()), ..line.clone() };
+                vec![create_issue(draw_card(rng), &Vec::from_iter(lines.iter().map(add_lot)))]
+            };
+            let ratios = [
+                3.0 * measure_long_batches(create_rows, select_training),
+                measure_long_batches(create_basket, select_training),
+            ]
+            .map(|byte_count| byte_count / visit_bytes(card_count));
+            assert!(ratios[0] < 1.05 && ratios[1] < 1.1, "cards from {first_card}: {ratios:?}");
+        }
+    }
 }
