@@ -30,14 +30,47 @@ struct Content {
     version: u8,
     /// The hash of the node's key and its ledger's id.
     owner: Digest,
-    /// The highest ticket that the depot has given out while it may have served offline.
+    /// The highest ticket that the depot has given out while it may have served offline, or to a decision about a scan.
     last_ticket: SubmissionNumber,
     /// The height of the data directory when `last_ticket` or `state` last changed.
     height: u64,
     state: OfflineState,
+    /// Whether a person has decided about a scan at this node. In a record of release 0.4.0, the padding supplies this field
+    /// and the next.
+    has_decision: bool,
+    decision_loss: DecisionLoss,
+}
+
+/// The scans about which a lost disk may have had a decision, by the height of their first try.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum DecisionLoss {
+    /// No decision is lost.
+    Nothing,
+    /// Those below this height.
+    BelowHeight(u64),
+    /// Those below the next recovery point.
+    BelowRecovery,
+    /// Those below the height at which the depot got this key.
+    BelowKeyChange,
+}
+
+impl DecisionLoss {
+    /// Returns the value for [`Replica::decision_loss_height`](slotledger_replica::Replica::decision_loss_height).
+    pub fn get_height(self) -> Option<u64> {
+        match self {
+            Self::Nothing => Some(0),
+            Self::BelowHeight(height) => Some(height),
+            Self::BelowRecovery | Self::BelowKeyChange => None,
+        }
+    }
 }
 
 impl Content {
+    fn new(owner: Digest, last_ticket: SubmissionNumber, height: u64) -> Self {
+        let (state, decision_loss) = (OfflineState::default(), DecisionLoss::Nothing);
+        Self { version: FORMAT_VERSION, owner, last_ticket, height, state, has_decision: false, decision_loss }
+    }
+
     fn get_position(&self) -> DiskPosition {
         DiskPosition { last_ticket: self.last_ticket, height: self.height }
     }
@@ -52,20 +85,27 @@ pub(crate) struct OfflineRecord {
 
 impl OfflineRecord {
     /// Reads the record, and requires a resend unless it shows that a data directory with `last_ticket` and `height`
-    /// lacks nothing. `is_copy` says whether the files beside the key were restored.
+    /// lacks nothing. `is_copy` says whether the files beside the key were restored, and `is_new_key` whether the key has
+    /// never run.
     pub fn open(
         secret_key_file: &Path,
         (public_key, chain_id): (&PublicKey, Digest),
         (last_ticket, height): (SubmissionNumber, u64),
-        is_copy: bool,
+        (is_copy, is_new_key): (bool, bool),
     ) -> Result<Self, OfflineRecordError> {
         let owner = hash_owner(public_key, chain_id);
-        let content = Content { version: FORMAT_VERSION, owner, last_ticket, height, state: OfflineState::default() };
+        let content = Content::new(owner, last_ticket, height);
         let mut record = Self { path: get_record_path(secret_key_file), content, is_disk_current: false };
         let stored = record.run_with_file(|file| sync_parent_directory(&record.path).and(read_content(file)))?;
         let trusted = stored.filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && !is_copy);
+        record.is_disk_current = trusted.is_some_and(|it| content.get_position().covers(it.get_position()));
+        record.content.has_decision = trusted.is_some_and(|it| it.has_decision);
+        record.content.decision_loss = match trusted {
+            Some(it) if record.is_disk_current || !it.has_decision => it.decision_loss,
+            None if is_new_key => DecisionLoss::BelowKeyChange,
+            _ => DecisionLoss::BelowRecovery,
+        };
         let trusted = trusted.map(|it| (it.state, it.get_position()));
-        record.is_disk_current = trusted.is_some_and(|(_, position)| content.get_position().covers(position));
         record.content.state = OfflineState::restore(trusted, content.get_position());
         if stored != Some(record.content) {
             record.write_content(record.content)?;
@@ -77,14 +117,35 @@ impl OfflineRecord {
         self.content.state
     }
 
+    pub fn get_decision_loss(&self) -> DecisionLoss {
+        self.content.decision_loss
+    }
+
+    /// Returns whether the data directory is known to be a backup, and may predate a decision about one of its scans.
+    pub fn may_backup_lack_decision(&self) -> bool {
+        self.content.has_decision && self.content.decision_loss == DecisionLoss::BelowRecovery
+    }
+
+    /// Records that only decisions about scans whose first try was below `height` may be lost.
+    pub fn write_decision_loss(&mut self, height: u64) -> Result<(), OfflineRecordError> {
+        self.write_content(Content { decision_loss: DecisionLoss::BelowHeight(height), ..self.content })
+    }
+
     /// Records `state`, which holds only for a data directory that has the blocks up to `height`. They must be durable.
     pub fn write_state(&mut self, state: OfflineState, height: u64) -> Result<(), OfflineRecordError> {
         self.write_content(Content { state, height: height.max(self.content.height), ..self.content })
     }
 
-    /// Records `last_ticket`, whose submission is durable, as are the blocks up to `height`.
-    pub fn write_ticket(&mut self, last_ticket: SubmissionNumber, height: u64) -> Result<(), OfflineRecordError> {
-        self.write_content(Content { last_ticket, height: height.max(self.content.height), ..self.content })
+    /// Records `last_ticket`, whose submission is durable, as are the blocks up to `height`. `has_decision` says whether a
+    /// submission since the last call is a decision about a scan.
+    pub fn write_ticket(
+        &mut self,
+        last_ticket: SubmissionNumber,
+        height: u64,
+        has_decision: bool,
+    ) -> Result<(), OfflineRecordError> {
+        let (height, has_decision) = (height.max(self.content.height), has_decision || self.content.has_decision);
+        self.write_content(Content { last_ticket, height, has_decision, ..self.content })
     }
 
     fn write_content(&mut self, content: Content) -> Result<(), OfflineRecordError> {
@@ -111,8 +172,7 @@ pub(crate) fn create_first_record(
     secret_key_file: &Path,
     (public_key, chain_id): (&PublicKey, Digest),
 ) -> Result<(), OfflineRecordError> {
-    let (owner, state) = (hash_owner(public_key, chain_id), OfflineState::default());
-    let content = Content { version: FORMAT_VERSION, owner, last_ticket: 0, height: 0, state };
+    let content = Content::new(hash_owner(public_key, chain_id), 0, 0);
     let mut record = OfflineRecord { path: get_record_path(secret_key_file), content, is_disk_current: true };
     if record.path.exists() {
         return Ok(());
@@ -121,9 +181,9 @@ pub(crate) fn create_first_record(
     record.run_with_file(|_| sync_parent_directory(&record.path))
 }
 
-/// Deletes the record durably unless a data directory at `position` lacks nothing that it covers. `position` is `None` if
-/// the directory is known to lack entries. Without the record, the next boot awaits a resend.
-pub(crate) fn delete_record_unless_covered(
+/// Makes the next boot take its data directory for a backup, unless one at `position` lacks nothing that the record covers.
+/// `position` is `None` if the directory is known to lack entries.
+pub(crate) fn invalidate_record_unless_covered(
     secret_key_file: &Path,
     position: Option<DiskPosition>,
 ) -> Result<(), OfflineRecordError> {
@@ -131,6 +191,10 @@ pub(crate) fn delete_record_unless_covered(
     let result = match File::open(&path).and_then(|file| read_content(&file)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         Ok(Some(content)) if position.is_some_and(|it| it.covers(content.get_position())) => Ok(()),
+        Ok(Some(content)) => {
+            let mut record = OfflineRecord { path, content, is_disk_current: false };
+            return record.write_content(Content { last_ticket: SubmissionNumber::MAX, ..content });
+        }
         // An unreadable record shows nothing.
         _ => std::fs::remove_file(&path).and_then(|()| sync_parent_directory(&path)),
     };
@@ -171,10 +235,19 @@ mod tests {
     fn second_empty_disk_awaits_a_resend_although_the_first_has_given_out_no_ticket() {
         let (directory, public_key) = (tempfile::tempdir().unwrap(), SecretKey::from_seed(&[1; 32]).public_key());
         let open_record = |height| {
-            OfflineRecord::open(&directory.path().join("node.key"), (&public_key, [0; 32]), (0, height), false).unwrap()
+            let path = directory.path().join("node.key");
+            OfflineRecord::open(&path, (&public_key, [0; 32]), (0, height), (false, false)).unwrap()
         };
         open_record(0).write_state(OfflineState::default(), 57).unwrap();
         assert!(!open_record(57).get_state().awaits_resend);
         assert!(open_record(0).get_state().awaits_resend);
+    }
+
+    #[test]
+    fn record_of_release_0_4_0_has_no_decision_and_no_loss() {
+        let (state, mut bytes) = (OfflineState { is_open: true, awaits_resend: false }, vec![0; RECORD_BYTES - 4]);
+        postcard::to_slice(&(1u8, [7u8; 32], 300u64, 9000u64, state), &mut bytes).unwrap();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        assert!(decode_content(&bytes) == Some(Content { state, ..Content::new([7; 32], 300, 9000) }));
     }
 }

@@ -11,7 +11,7 @@ use slotledger_ledger::{Batch, Block, CertifiedBlock, EncodedEntry, Ledger};
 use slotledger_replica::{ChainStep, DiskPosition, Gap, Submission, SubmissionState, WriteBatch};
 
 use crate::config::{Config, ConfigError};
-use crate::offline_record::{OfflineRecordError, create_first_record, delete_record_unless_covered};
+use crate::offline_record::{OfflineRecordError, create_first_record, invalidate_record_unless_covered};
 use crate::storage::{
     Checkpoints, CommittedEntries, OldDatabase, Reader, Replacement, StorageError, Writer, predates_offline_counter,
     write_snapshot,
@@ -181,7 +181,7 @@ fn rebuild_database<E>(
     let summary = RestoreSummary { previous_height, height, filled_block_count: merger.filled_count };
     write_batch(&mut writer, &mut WriteBatch { voting_state, ..WriteBatch::default() })?;
     // The added blocks would let the backup of a former disk pass for one that has every offline entry.
-    delete_record_unless_covered(&config.secret_key_file, old_position)?;
+    invalidate_record_unless_covered(&config.secret_key_file, old_position)?;
     let (_directory_lock, copy_directory) = replacement.commit(writer, old_database, &ledger, config.index)?;
     let checkpoints = Checkpoints::open(directory, &Reader::open(directory)?)?;
     checkpoint.iter().try_for_each(|state| checkpoints.write_state(state))?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use slotledger_core_api::Status;
 use slotledger_crypto::Digest;
+use slotledger_ledger::Committee;
 use slotledger_replica::{HostClock, OfflineState, REVIEW_INTERVAL_US, Replica, StaleReason, View};
 use tokio::sync::{Semaphore, watch};
 
@@ -16,9 +17,10 @@ use crate::driver::Driver;
 use crate::error::{FailureSender, NodeError};
 use crate::host_clock::WallClock;
 use crate::metrics::Metrics;
-use crate::offline_record::{OfflineRecord, OfflineRecordError};
+use crate::offline_record::{DecisionLoss, OfflineRecord, OfflineRecordError};
 use crate::storage::{Checkpoints, Reader, RunningClock, StorageError};
 use crate::trusted_committee::write_trusted_committee;
+use crate::vote_record::find_key_height;
 use crate::write_queue::WriteQueue;
 
 const BOOT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,6 +37,7 @@ pub(crate) struct Shared {
     pub config: Config,
     /// Opens the envelopes of a proposed link key.
     pub secret_key: slotledger_crypto::SecretKey,
+    pub genesis_committee: Committee,
     pub view: watch::Sender<View>,
     /// The HTTP thread's connection.
     pub reader: Mutex<Reader>,
@@ -149,12 +152,34 @@ impl Shared {
             self.update_trusted_committee(&mut trusted_committee);
             let get_trigger = |view: &View| (view.is_recovered, view.ledger.date());
             let trigger = get_trigger(&views.borrow());
+            self.resolve_decision_loss().await?;
             self.review_state()?;
             self.store_offline_state().await?;
             let change = views.wait_for(|view| get_trigger(view) != trigger);
             let timeout = self.driver.get_wall_duration(REVIEW_INTERVAL_US).unwrap_or(BOOT_CHECK_INTERVAL);
             let _ = tokio::time::timeout(timeout, change).await;
         }
+    }
+
+    /// Gives the replica its `decision_loss_height`, if it lacks that and the node has recovered.
+    async fn resolve_decision_loss(&self) -> Result<(), NodeError> {
+        let recovery_height =
+            Some(self.view.borrow()).filter(|view| view.is_recovered).map(|view| view.ledger.height());
+        let Some(mut height) = recovery_height.filter(|_| self.replica.lock().decision_loss_height.is_none()) else {
+            return Ok(());
+        };
+        if self.offline_record.lock().get_decision_loss() == DecisionLoss::BelowKeyChange {
+            // The former key's node has accepted no entry since. A failed read leaves the recovery point, which is later.
+            let get_change =
+                |height| Some(self.reader.lock().get_committee_changes(height + 1..=u64::MAX, 1).ok()?.pop()?.0);
+            let key = (self.config.index, &self.secret_key.public_key());
+            height = find_key_height(&self.genesis_committee, get_change, key).ok().flatten().unwrap_or(height);
+        }
+        let record = Arc::clone(&self.offline_record);
+        let write = tokio::task::spawn_blocking(move || record.lock().write_decision_loss(height));
+        write.await.expect("the write does not panic")?;
+        self.replica.lock().decision_loss_height = Some(height);
+        Ok(())
     }
 
     /// Starts to store the view's trusted committee, unless it has `stored_hash`. After a failure, an earlier one stays trusted.

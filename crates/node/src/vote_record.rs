@@ -15,7 +15,7 @@ use atomic_write_file::unix::OpenOptionsExt as _;
 use serde::{Deserialize, Serialize};
 use slotledger_core_api::BlockStore;
 use slotledger_crypto::{Digest, NodeIndex, PublicKey};
-use slotledger_ledger::{Genesis, Ledger};
+use slotledger_ledger::{Committee, CommitteeChange, Genesis, Ledger};
 use slotledger_replica::WriteBatch;
 
 use crate::config::Config;
@@ -391,6 +391,24 @@ pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 
+/// Returns the height at which `depot` got `public_key`. `get_change` returns the first change of the committee above a
+/// height. It fails if one of those does not follow from the previous committee.
+pub(crate) fn find_key_height(
+    genesis_committee: &Committee,
+    get_change: impl Fn(u64) -> Option<CommitteeChange>,
+    (depot, public_key): (NodeIndex, &PublicKey),
+) -> Result<Option<u64>, impl std::error::Error> {
+    let (mut committee, mut key_height) = (genesis_committee.clone(), 0);
+    while committee.public_keys().get(usize::from(depot)) != Some(public_key) {
+        let Some(change) = get_change(key_height) else { return Ok(None) };
+        match change.derive_committee(&committee) {
+            Ok(next_committee) => (committee, key_height) = (next_committee, change.proof.header.height),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(Some(key_height))
+}
+
 /// Returns whether the blocks up to `ledger` may have an entry that `depot` sent while it had `public_key`. A restored
 /// archive thus refutes the marker of a disk image from before the first start.
 pub(crate) fn has_key_entries(
@@ -400,12 +418,11 @@ pub(crate) fn has_key_entries(
     depot: NodeIndex,
     public_key: &PublicKey,
 ) -> bool {
-    let (mut committee, mut key_height) = (genesis.committee().clone(), 0);
-    while committee.public_keys().get(usize::from(depot)) != Some(public_key) {
-        let Some(change) = store.get_committee_change(key_height) else { return false };
-        let Ok(next_committee) = change.derive_committee(&committee) else { return true };
-        (committee, key_height) = (next_committee, change.proof.header.height);
-    }
+    let key_height =
+        match find_key_height(genesis.committee(), |it| store.get_committee_change(it), (depot, public_key)) {
+            Ok(Some(height)) => height,
+            result => return result.is_err(),
+        };
     let may_have_entry = |height| store.get_block(height).is_none_or(|stored| stored.block.find_batch(depot).is_some());
     ledger.get_next_sequence(depot) > 0 && (key_height + 1..=ledger.height()).any(may_have_entry)
 }

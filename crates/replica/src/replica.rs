@@ -69,6 +69,17 @@ impl BootState {
             self.abandoned_tickets.extend(scans.map(|(ticket, _)| ticket));
         }
     }
+
+    /// Gives up the pending scans about which `store` has no decision. Call it if `store` is a backup that may lack one.
+    pub fn abandon_undecided_scans<S: Store>(&mut self, store: &S) -> Result<(), S::Error> {
+        for scan in store.get_pending_submissions()?.into_iter().filter(|it| it.entry.is_scan()) {
+            if store.list_decisions(scan.id.as_deref().unwrap_or_default())?.is_empty() {
+                let entries = self.pending_entries.extract_if(.., |(ticket, _)| *ticket == scan.ticket);
+                self.abandoned_tickets.extend(entries.map(|(ticket, _)| ticket));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The state of one boot that is neither in the core nor on disk.
@@ -84,6 +95,9 @@ pub struct Replica {
     /// The state of the offline counter, which the driver loads and stores.
     pub offline: OfflineState,
     pub(crate) offline_review: OfflineReview,
+    /// A lost disk may have had a decision about any scan whose first try was below this height. The driver sets it, and
+    /// it is `None` while the driver cannot tell yet.
+    pub decision_loss_height: Option<u64>,
     /// The answer to the question `downtime` about this boot.
     pub(crate) is_downtime_overnight: Option<bool>,
     /// The last answer to the question `date_jump`.
@@ -106,6 +120,7 @@ impl Replica {
             calendar: Calendar::default(),
             offline: OfflineState::default(),
             offline_review: OfflineReview::default(),
+            decision_loss_height: Some(0),
             is_downtime_overnight: None,
             date_jump: None,
             announcer: RuleAnnouncer::default(),

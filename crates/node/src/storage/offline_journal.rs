@@ -1,4 +1,4 @@
-//! The file `node.unbooked`, a second copy of the offline entries that have not committed.
+//! The file `node.unbooked`, a second copy of the offline entries that have not committed, and of their paper marks.
 //!
 //! It is beside the secret key, so a data directory that is lost or rolled back gets those entries back without any device.
 
@@ -52,10 +52,10 @@ impl OfflineJournal {
         Ok(std::iter::from_fn(take_submission).collect())
     }
 
-    /// Replaces the content by the offline entries among `pending_submissions`, which must be durable in the database.
-    pub fn replace_submissions(&mut self, pending_submissions: &[Submission]) -> Result<(), OfflineRecordError> {
+    /// Replaces the content by the result of [`list_unbooked_submissions`], which must be durable in the database.
+    pub fn replace_submissions(&mut self, submissions: &[Submission]) -> Result<(), OfflineRecordError> {
         self.delete_file()?;
-        self.append_submissions(pending_submissions)
+        self.append_submissions(submissions)
     }
 
     /// Follows `batch`, whose transaction is durable. No client may learn of its submissions before this returns.
@@ -71,10 +71,15 @@ impl OfflineJournal {
     }
 
     fn append_submissions(&mut self, submissions: &[Submission]) -> Result<(), OfflineRecordError> {
-        let is_kept = |it: &&Submission| it.state == SubmissionState::Pending && it.entry.get_offline_tag().is_some();
-        let submissions = Vec::from_iter(submissions.iter().filter(is_kept));
-        let Some(last_submission) = submissions.last() else { return Ok(()) };
-        let is_new = self.last_ticket.replace(last_submission.ticket).is_none();
+        let is_kept = |it: &&Submission| it.state == SubmissionState::Pending || is_paper_mark(it);
+        let submissions =
+            Vec::from_iter(submissions.iter().filter(is_kept).filter(|it| it.entry.get_offline_tag().is_some()));
+        let last_ticket = submissions.iter().rfind(|it| !is_paper_mark(it)).map(|it| it.ticket).or(self.last_ticket);
+        // Without a pending entry, a mark is about one that has committed.
+        if submissions.is_empty() || last_ticket.is_none() {
+            return Ok(());
+        }
+        let is_new = std::mem::replace(&mut self.last_ticket, last_ticket).is_none();
         let mut bytes =
             if is_new { postcard::to_stdvec(&self.header).expect("a header is serializable") } else { Vec::new() };
         for submission in submissions {
@@ -101,6 +106,21 @@ impl OfflineJournal {
     }
 }
 
+fn is_paper_mark(submission: &Submission) -> bool {
+    submission.id.is_none() && submission.decision.is_some()
+}
+
+/// Returns the pending offline entries in the database of `reader`, each followed by its paper mark.
+pub(crate) fn list_unbooked_submissions(reader: &Reader) -> Result<Vec<Submission>, StorageError> {
+    let mut submissions = Vec::new();
+    for submission in reader.get_pending_submissions()?.into_iter().filter(|it| it.entry.get_offline_tag().is_some()) {
+        let decisions = reader.list_decisions(submission.id.as_deref().unwrap_or_default())?;
+        submissions.push(submission);
+        submissions.extend(decisions.into_iter().filter(is_paper_mark));
+    }
+    Ok(submissions)
+}
+
 /// Returns those of the journal's `submissions` that neither the database of `reader` nor its `ledger` has, with new tickets.
 pub(crate) fn list_missing_submissions(
     submissions: Vec<Submission>,
@@ -109,7 +129,11 @@ pub(crate) fn list_missing_submissions(
 ) -> Result<Vec<Submission>, StorageError> {
     let (first_ticket, mut missing_submissions) = (reader.get_last_ticket()? + 1, Vec::new());
     for submission in submissions.into_iter().filter(|it| !ledger.is_offline_entry_booked(depot, &it.entry)) {
-        if reader.find_submission(submission.id.as_deref().unwrap_or_default())?.is_none() {
+        let is_missing = match (&submission.id, &submission.decision) {
+            (None, Some(decision)) => reader.list_decisions(&decision.target_id)?.is_empty(),
+            (id, _) => reader.find_submission(id.as_deref().unwrap_or_default())?.is_none(),
+        };
+        if is_missing {
             missing_submissions
                 .push(Submission { ticket: first_ticket + missing_submissions.len() as u64, ..submission });
         }

@@ -8,6 +8,7 @@ mod concurrency;
 mod conditions;
 mod config;
 mod dates;
+mod decisions;
 mod diagnosis;
 mod disk_faults;
 mod faulty_disk;

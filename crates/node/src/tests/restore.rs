@@ -341,7 +341,7 @@ fn restore_requires_a_resend_only_if_the_old_database_lacks_entries() {
         depot.append_block(vec![(sender, vec![depot.encode_entry(create_issue(2))])]);
         let (ledger, key_path) = (&depot.ledger, &depot.config.secret_key_file);
         let owner = (&ledger.committee().public_keys()[1], ledger.chain_id());
-        let open_record = |position| OfflineRecord::open(key_path, owner, position, false).unwrap();
+        let open_record = |position| OfflineRecord::open(key_path, owner, position, (false, false)).unwrap();
         open_record((recorded_ticket, recorded_height)).write_state(OfflineState::default(), recorded_height).unwrap();
         depot.restore_blocks().unwrap();
         assert_eq!(open_record((1, 1)).get_state().awaits_resend, awaits_resend);

@@ -18,10 +18,14 @@ use crate::refusal::{AdmissionError, Refusal};
 use crate::replica::Replica;
 use crate::store::Store;
 use crate::verdict::merge_decisions;
-use crate::view::View;
+use crate::view::{StaleReason, View};
 
 /// The first rule version under which an offline withdrawal can reverse an offline issue.
 const OFFLINE_TARGET_RULE_VERSION: u32 = 5;
+
+/// Why the retry of a scan is not sent, if [`Replica::may_lack_decision`].
+pub(super) const LOST_DECISION_REASON: &str = "this scan was first sent before the node lost its disk, and may have been \
+    withdrawn or given on paper since; check the tally sheets, and scan the card again if the household still waits";
 
 type AdmissionResult<T, S> = Result<T, AdmissionError<<S as Store>::Error>>;
 
@@ -112,6 +116,14 @@ impl Replica {
         });
         self.queue.remove_submissions(&submissions);
         result
+    }
+
+    /// Returns whether `attempt`, which resolves to `entry`, retries a scan about which a lost disk may have had a decision.
+    pub(super) fn may_lack_decision(&self, attempt: &Attempt, entry: &EncodedEntry) -> Result<bool, StaleReason> {
+        match attempt.first_tried_height.filter(|_| entry.is_scan() && entry.get_offline_tag().is_none()) {
+            Some(height) => Ok(height < self.decision_loss_height.ok_or(StaleReason::NotRecovered)?),
+            None => Ok(false),
+        }
     }
 
     /// Returns whether `attempt` is a replacement or a paper handover that may have committed from a lost disk. No refusal of

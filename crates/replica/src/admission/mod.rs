@@ -78,6 +78,9 @@ impl Replica {
             return Ok(Admitted::Unknown(None));
         }
         match ledger.resolve_request(request) {
+            Ok(entry) if !is_unknown && self.may_lack_decision(attempt, &entry)? => {
+                return Ok(Admitted::Unknown(Some(decisions::LOST_DECISION_REASON.into())));
+            }
             Err(RequestError::UnknownItem(_) | RequestError::Quantity(_)) if is_unknown => {
                 return Ok(Admitted::Unknown(None));
             }

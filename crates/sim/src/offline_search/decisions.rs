@@ -266,20 +266,3 @@ fn reversal_of_a_sequence_number_that_has_not_committed_is_refused() {
         assert_eq!(refusal.to_string(), format!("target_sequence {sequence} is no committed entry of this depot"));
     }
 }
-
-#[test]
-#[should_panic(expected = "known bug: a paper mark is lost with its disk")]
-fn scan_that_was_given_on_paper_is_not_handed_over_after_a_lost_disk() {
-    let mut world = World::create_running(0);
-    let (clock, (id, _)) = (world.get_clock(), world.submit_request(0, create_issue(0, 50)).unwrap());
-    assert!(world.depots[0].mark_as_given(&id, clock).is_ok());
-    world.lose_disk();
-    world.wait_for_recovery();
-    world.follow_devices(0);
-    let clock = world.get_clock();
-    world.depots[0].submit_request(&id, create_issue(0, 50), slotledger_http_api::Role::Clerk, clock).unwrap();
-    world.drain_queues();
-    let (clients, handover_counts, event_counts) = Default::default();
-    let counter = Counter { world, may_lose_history: true, clients, handover_counts, event_counts };
-    assert!(!counter.get_verdict(&id).unwrap().is_allowed, "known bug: a paper mark is lost with its disk");
-}
