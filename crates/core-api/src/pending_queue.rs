@@ -81,6 +81,8 @@ pub struct PendingQueue {
     /// The report of a [`Hold`]. Until it commits, nothing else goes on air, even after the hold: an uncommitted block
     /// may have it, and a sequence number then no longer gives a position in `entries`.
     date_report: Option<PendingEntry>,
+    /// The entries that [overtake](EncodedEntry::is_overtaking) `entries`. Each goes on air alone, as `date_report` does.
+    overtaking_entries: Vec<PendingEntry>,
 }
 
 impl PendingQueue {
@@ -102,6 +104,7 @@ impl PendingQueue {
             is_last_sender,
             first_held_ticket: None,
             date_report: None,
+            overtaking_entries: Vec::new(),
         };
         for (ticket, entry) in stored_entries {
             queue.push_pending(PendingEntry::new(ticket, entry, None, WriteId::MAX));
@@ -111,12 +114,12 @@ impl PendingQueue {
 
     /// Returns the number of entries.
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.entries.len() + self.overtaking_entries.len()
     }
 
     /// Returns whether no entry is pending.
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.len() == 0
     }
 
     /// Returns the encoded size of all entries.
@@ -164,13 +167,14 @@ impl PendingQueue {
 
     /// Iterates over the entries that wait only for the disk and the leader, from the one that would get `sequence`.
     pub fn iter_unheld(&self, sequence: u64) -> impl Iterator<Item = &PendingEntry> {
-        let is_unheld = |pending: &&PendingEntry| {
-            self.date_report.is_none()
+        let overtaking_entry = self.date_report.as_ref().or(self.overtaking_entries.first());
+        let is_unheld = move |pending: &&PendingEntry| {
+            overtaking_entry.is_none()
                 && !pending.awaits_target
                 && self.first_held_ticket.is_none_or(|ticket| pending.ticket < ticket)
         };
-        let date_report = self.date_report.as_ref().filter(|_| sequence == self.first_sequence);
-        date_report.into_iter().chain(self.iter_from(sequence).take_while(is_unheld))
+        let first_entry = overtaking_entry.filter(|_| sequence == self.first_sequence);
+        first_entry.into_iter().chain(self.iter_from(sequence).take_while(is_unheld))
     }
 
     /// Like [`PendingQueue::iter_unheld`], but ends before the first entry that is not on disk yet (rule R4).
@@ -189,7 +193,8 @@ impl PendingQueue {
             for (index, entry) in (block.get_first_entry_index(self.depot)..).zip(&batch.entries) {
                 if Some(entry) == boot_entry {
                     // Sent before the disk knows this boot, the entries would look like another disk's after a crash.
-                    self.entries.iter_mut().for_each(|pending| pending.write_id = write_id);
+                    let entries = self.entries.iter_mut().chain(&mut self.overtaking_entries);
+                    entries.for_each(|pending| pending.write_id = write_id);
                     self.is_last_sender = true;
                 } else if self.is_date_report(entry) {
                     self.date_report = None;
@@ -232,14 +237,16 @@ impl PendingQueue {
                 && ledger.count_generated_entries(depot, first_sequence + head_count) == skipped_count - head_count;
         self.is_last_sender = is_only_sender || self.is_last_sender && fits_queue && head_count == skipped_count;
         let (mut indexes, mut client_indexes) = (0..skipped_count, generated_count..skipped_count);
-        self.remove_entries(|entry| {
+        let mut tickets = self.remove_entries(|entry| {
             let content = entry.decode();
             let is_skipped = indexes.next().is_some() && (content.is_system() || client_indexes.next().is_some());
             let is_unbooked = entry.get_offline_tag().is_some() && !ledger.is_offline_entry_booked(depot, entry);
             // Sent again, an entry that was rejected would shift the targets of the withdrawals behind it.
             let is_rejected = is_only_sender && !matches!(content, Entry::Issue(_));
             (is_skipped || !has_only_head) && (is_rejected || !is_unbooked)
-        })
+        });
+        tickets.extend(self.overtaking_entries.drain(..).map(|pending| pending.ticket));
+        tickets
     }
 
     /// Returns whether the committed `entry` is the report of a hold, or one that it has replaced.
@@ -259,6 +266,9 @@ impl PendingQueue {
     }
 
     fn push_pending(&mut self, pending: PendingEntry) {
+        if pending.entry.is_overtaking() {
+            return self.overtaking_entries.push(pending);
+        }
         self.total_bytes += pending.entry.as_bytes().len();
         self.entries.push_back(pending);
     }
@@ -268,6 +278,10 @@ impl PendingQueue {
         entry: &EncodedEntry,
         unknown_tickets: &mut Vec<SubmissionNumber>,
     ) -> Option<SubmissionNumber> {
+        // The ledger applies a message of officers once, so an equal one from another disk has done the same.
+        if let Some(index) = self.overtaking_entries.iter().position(|pending| pending.entry == *entry) {
+            return Some(self.overtaking_entries.remove(index).ticket);
+        }
         if self.is_last_sender && self.entries.front().is_some_and(|head| head.entry.is_same_submission(entry)) {
             let head = self.entries.pop_front()?;
             self.total_bytes -= head.entry.as_bytes().len();

@@ -201,8 +201,9 @@ struct CopiedSubmissions {
     pending: BTreeMap<SubmissionNumber, EncodedEntry>,
     /// The greatest ticket of any submission.
     max_ticket: SubmissionNumber,
-    /// The greatest ticket and height of a committed submission.
+    /// The greatest ticket of a submission that has committed in the order of the queue.
     last_ticket: SubmissionNumber,
+    /// The greatest height of a committed submission.
     last_height: u64,
     /// The sequence number after that of the last committed submission.
     end_sequence: u64,
@@ -221,7 +222,7 @@ fn copy_submissions(
         match submission.state {
             SubmissionState::Committed(position, _) => {
                 committed.insert_entry(ticket, position, entry)?;
-                copied.last_ticket = copied.last_ticket.max(ticket);
+                copied.last_ticket = copied.last_ticket.max(if entry.is_overtaking() { 0 } else { ticket });
                 copied.last_height = copied.last_height.max(position.height);
                 copied.end_sequence = copied.end_sequence.max(position.sequence + 1);
                 submission.state = SubmissionState::Pending;

@@ -46,7 +46,9 @@ impl Core for Node {
                 return Err(SubmitError::OutOfSync);
             }
             let model = self.chain.load_model(self.chain.height() + 1);
-            self.mempool.check_room(&entry, self.chain.ledger(), self.get_latest_ledger(), &model, self.now)?;
+            if !entry.is_overtaking() {
+                self.mempool.check_room(&entry, self.chain.ledger(), self.get_latest_ledger(), &model, self.now)?;
+            }
         }
         let write_id = self.outbox.request_write(Write::Pending(ticket, entry.clone()));
         self.mempool.push_entry(ticket, entry, write_id, self.now);

@@ -18,6 +18,8 @@ const KIND_PUBLICATION: u8 = 3;
 const KIND_APPROVAL: u8 = 4;
 const KIND_WITHDRAWAL: u8 = 5;
 const KIND_READINESS: u8 = 6;
+/// From rule version 5, it precedes a message of another kind that has overtaken its depot's pending entries.
+pub(crate) const KIND_OVERTAKING: u8 = 7;
 
 /// A message whose `body` is not decoded yet. Decoding many keys is slow, so the ledger verifies signatures first.
 pub(crate) enum AdminMessage<'a> {
@@ -61,10 +63,16 @@ impl Fragment {
     pub(crate) fn is_readiness_report(&self) -> bool {
         self.last_index == 0 && self.data.first() == Some(&KIND_READINESS)
     }
+
+    /// Returns whether the fragment is a whole message that overtakes its depot's pending entries.
+    pub fn is_overtaking(&self) -> bool {
+        self.last_index == 0 && self.data.first() == Some(&KIND_OVERTAKING)
+    }
 }
 
 impl<'a> AdminMessage<'a> {
     pub fn decode(bytes: &'a [u8]) -> Result<Self, AdminError> {
+        let bytes = bytes.strip_prefix(&[KIND_OVERTAKING]).unwrap_or(bytes);
         let (&kind, mut body) = bytes.split_first().ok_or(AdminError::Malformed)?;
         let read_aggregate = |body: &mut &'a [u8]| take_aggregate(body).map_err(|_| AdminError::Malformed);
         Ok(match kind {

@@ -34,7 +34,7 @@ pub use self::{
 };
 pub(crate) use self::{
     keys::{check_no_negation, validate_officer_names},
-    message::{AdminMessage, Approval},
+    message::{AdminMessage, Approval, KIND_OVERTAKING},
     publication::get_body_tag,
 };
 use crate::{CatalogError, CommitteeError, MAX_FRAGMENT_BYTES};

@@ -39,6 +39,10 @@ impl Executor<'_> {
         if result == Err(Rejection::NothingToWithdraw) {
             self.consume_withdrawal_tag(entry);
         }
+        // A rejected message has shifted the pending entries too.
+        if result.is_err() && self.has_version_5_rules() && entry.is_overtaking() {
+            self.record_system_entry(false);
+        }
         if self.has_version_3_rules() && self.globals.date > date {
             self.apply_dated_operations();
         }
@@ -83,7 +87,8 @@ impl Executor<'_> {
 
     /// Rejects what an evicted node does in the rest of the block, after its entries were undone or its stock moved.
     fn check_not_evicted(&self, entry: &Entry) -> Result<(), AdminError> {
-        if self.evicted_depots.contains(self.depot) && !entry.is_system() {
+        let is_generated = entry.is_system() && !matches!(entry, Entry::Admin(fragment) if fragment.is_overtaking());
+        if self.evicted_depots.contains(self.depot) && !is_generated {
             return Err(AdminError::Invalid(format!("officers have evicted the node of depot {}", self.depot)));
         }
         Ok(())

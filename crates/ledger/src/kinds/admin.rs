@@ -32,7 +32,8 @@ impl Fragment {
 impl Kind for Fragment {
     fn get_properties(&self) -> Properties<'_> {
         let is_generated = self.get_announced_rule_version().is_some() || self.is_readiness_report();
-        let class = if is_generated { Class::System } else { Class::Operation };
+        // Counts and withdrawals name pending entries by numbers that omit only the entries of this class.
+        let class = if is_generated || self.is_overtaking() { Class::System } else { Class::Operation };
         Properties { rule_version: 1, class, lines: &[], card: None }
     }
 
@@ -48,7 +49,11 @@ impl Kind for Fragment {
         writer.write_bytes(LENGTH_BITS, &self.data);
     }
 
-    fn into_request(self, _: &Catalog) -> EntryRequest {
+    fn into_request(mut self, _: &Catalog) -> EntryRequest {
+        if self.is_overtaking() {
+            self.data.remove(0);
+            return EntryRequest { fragment: Some(self), ..EntryRequest::new(EntryKind::Admin) };
+        }
         match self.get_announced_rule_version() {
             Some(_) => EntryRequest::new(EntryKind::Boot),
             None => EntryRequest { fragment: Some(self), ..EntryRequest::new(EntryKind::Admin) },

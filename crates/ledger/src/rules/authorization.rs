@@ -5,7 +5,7 @@ use slotledger_crypto::Aggregate;
 use super::Executor;
 use crate::{
     AdminError, Bundle, Date, Operation, OperationResult, Proposal,
-    admin::AdminMessage,
+    admin::{AdminMessage, KIND_OVERTAKING},
     state::{Decision, FragmentRecord, ScheduledProposal},
 };
 
@@ -63,6 +63,7 @@ impl Executor<'_> {
             return Ok(());
         }
         match AdminMessage::decode(bytes)? {
+            _ if bytes.starts_with(&[KIND_OVERTAKING]) && !self.has_version_5_rules() => Err(AdminError::Malformed),
             AdminMessage::SignedProposal { aggregate, body } => {
                 self.verify_officers(&Proposal::create_message(&self.chain_id, body), &aggregate)?;
                 self.execute_proposal(Proposal::from_body(body)?)

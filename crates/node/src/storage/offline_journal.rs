@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use slotledger_core_api::SubmissionNumber;
+use slotledger_core_api::{OwnEntry, SubmissionNumber};
 use slotledger_crypto::{Digest, NodeIndex};
 use slotledger_ledger::Ledger;
 use slotledger_replica::{ChainStep, Store, Submission, SubmissionState, WriteBatch};
@@ -61,8 +61,9 @@ impl OfflineJournal {
     /// Follows `batch`, whose transaction is durable. No client may learn of its submissions before this returns.
     pub fn write_batch(&mut self, batch: &WriteBatch) -> Result<(), OfflineRecordError> {
         self.append_submissions(&batch.submissions)?;
-        // Submissions commit in order.
-        let has_last_entry = |step: &ChainStep| matches!(step, ChainStep::Commit(commit) if commit.own_entries.iter().any(|own| own.ticket >= self.last_ticket));
+        // Submissions commit in order, unless they overtake the queue.
+        let is_last_entry = |own: &OwnEntry| own.ticket >= self.last_ticket && !own.entry.is_overtaking();
+        let has_last_entry = |step: &ChainStep| matches!(step, ChainStep::Commit(commit) if commit.own_entries.iter().any(is_last_entry));
         if self.last_ticket.is_some() && batch.chain_steps.iter().any(has_last_entry) {
             self.delete_file()
         } else {

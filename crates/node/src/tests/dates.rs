@@ -102,7 +102,6 @@ fn second_ration_that_was_queued_before_a_jump_waits_for_the_set_back_and_is_rej
 }
 
 #[test]
-#[should_panic(expected = "known bug: date correction behind held entries")]
 fn date_is_corrected_while_every_depot_holds_an_entry() {
     const OUTAGE_DAYS: u16 = 100;
     let cluster = Cluster::start(get_today());
@@ -124,10 +123,28 @@ fn date_is_corrected_while_every_depot_holds_an_entry() {
 
     let ledger = Ledger::new(&cluster.configs[0].load_genesis().unwrap());
     let nonce = node.send_get("/v1/admin?allow_stale=true").json["next_nonce"].as_u64().unwrap();
-    let requests = sign_operation_with_nonce(&ledger, nonce, Operation::SetDate(true_date));
-    for (index, request) in requests.iter().enumerate() {
-        let reply = post_entry(node, &format!("set-date/{index}"), json!(request), 20).json;
-        assert_eq!(reply["outcome"], "applied", "known bug: date correction behind held entries: {reply}");
+    for (nonce, expected_outcome) in [(nonce + 1, "rejected"), (nonce, "applied")] {
+        let [request] = &sign_operation_with_nonce(&ledger, nonce, Operation::SetDate(true_date))[..] else { panic!() };
+        let reply = post_entry(node, &format!("set-date/{nonce}"), json!(request), 180).json;
+        assert_eq!((&reply["outcome"], &reply["entry"]), (&json!(expected_outcome), &json!(request)), "{reply}");
+    }
+    for node in &cluster.nodes {
+        let reply = node.send_get("/v1/entries/ration?wait_s=180").json;
+        assert_eq!((&reply["outcome"], &reply["date"]), (&json!("applied"), &json!(true_date)), "{reply}");
+    }
+}
+
+#[test]
+fn only_a_change_of_the_date_overtakes_and_the_ledger_records_the_shift_whatever_its_outcome() {
+    let mut depot = super::fixture::Depot::new();
+    let [entry] = &depot.encode_operation(Operation::SetWeight { depot: 2, weight: 5 })[..] else { panic!() };
+    assert_eq!(depot.ledger.create_overtaking_entry(entry), None);
+    let date = depot.ledger.date().add_days(100);
+    let entry = depot.ledger.create_overtaking_entry(&depot.encode_operation(Operation::SetDate(date))[0]).unwrap();
+    // The second copy is rejected for its nonce.
+    for expected_count in [1, 2] {
+        depot.append_block(vec![(1, vec![entry.clone()])]);
+        assert_eq!((depot.ledger.date(), depot.ledger.count_generated_entries(1, 0)), (date, expected_count));
     }
 }
 

@@ -171,9 +171,9 @@ impl CommittedEntry<'_> {
             && self.to_encoded().get_offline_tag().is_some()
     }
 
-    /// Returns whether a node generated the entry, and no client.
+    /// Returns whether a node generated the entry, or has let it overtake those of its clients.
     pub fn is_generated(&self) -> bool {
-        self.entry.is_system() && !matches!(self.entry, Entry::Admin(_))
+        self.entry.is_system() && !matches!(&self.entry, Entry::Admin(fragment) if !fragment.is_overtaking())
     }
 
     /// Returns the entry with its names, and its submitter.

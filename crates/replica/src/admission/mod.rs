@@ -213,6 +213,14 @@ impl Replica {
             return self.prepare_offline_entry(context, draft);
         }
         let content = ledger.resolve_request(&draft.request)?;
+        // Held entries may wait for this very correction of the date.
+        if let Some(entry) = self.calendar.is_queue_held().then(|| ledger.create_overtaking_entry(&content)).flatten() {
+            let submissions = self.queue.list_queued_submissions(context.store).map_err(AdmissionError::Store)?;
+            return match submissions.iter().any(|submission| submission.entry.is_overtaking()) {
+                true => Err(Refusal::MessagePending.into()),
+                false => Ok(entry),
+            };
+        }
         messages::check_message(context, &self.queue, &content)?;
         self.check_resend_complete(view, &draft.request)?;
         let (draft, repetition_result) = match self.check_repetition(view, context.store, draft, clock) {
