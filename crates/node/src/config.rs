@@ -118,10 +118,12 @@ pub struct Token {
 }
 
 impl Token {
-    /// Returns the path of the empty file that marks this secret as revoked. No backup of the configuration includes it.
-    pub(crate) fn get_revocation_path(&self, data_directory: &Path) -> PathBuf {
+    /// Returns the paths of the empty files that mark this secret as revoked: in the data directory and beside the key. Either
+    /// may outlive the other, and restoring an earlier backup deletes neither.
+    pub(crate) fn list_revocation_paths(&self, data_directory: &Path, secret_key_file: &Path) -> [PathBuf; 2] {
         let hash = blake3::derive_key("slotledger revoked token", self.token.as_bytes());
-        data_directory.join(format!("revoked-{}", hex::encode(&hash[..16])))
+        let name = format!("revoked-{}", hex::encode(&hash[..16]));
+        [data_directory.join(&name), secret_key_file.with_file_name(name)]
     }
 }
 
@@ -176,7 +178,8 @@ impl Config {
             *path = directory.join(&path);
         }
         // The file may be a backup from before a revocation.
-        config.tokens.retain(|token| !token.get_revocation_path(&config.data_dir).exists());
+        let list_markers = |token: &Token| token.list_revocation_paths(&config.data_dir, &config.secret_key_file);
+        config.tokens.retain(|token| !list_markers(token).iter().any(|path| path.exists()));
         Ok(config)
     }
 

@@ -69,7 +69,7 @@ pub fn add_token(path: &Path, name: &str, role: Role) -> Result<Token, TokenErro
     Ok(token)
 }
 
-/// Removes every token of `name` from the configuration file at `path`, and marks it as revoked in the data directory.
+/// Removes every token of `name` from the configuration file at `path`, and marks it as revoked outside that file.
 /// With `keeps_supervisor`, a supervisor must be left.
 pub fn revoke_token(path: &Path, name: &str, keeps_supervisor: bool) -> Result<(), TokenError> {
     let mut marker_paths = Vec::new();
@@ -85,9 +85,9 @@ pub fn revoke_token(path: &Path, name: &str, keeps_supervisor: bool) -> Result<(
         }
         let tables = get_token_tables(document);
         tables.retain(|table| !table["name"].as_str().is_some_and(|other| is_same_name(other, name)));
-        if config.data_dir.is_dir() {
-            marker_paths.extend(revoked.iter().map(|token| token.get_revocation_path(&config.data_dir)));
-        }
+        let paths =
+            revoked.iter().flat_map(|token| token.list_revocation_paths(&config.data_dir, &config.secret_key_file));
+        marker_paths.extend(paths.filter(|path| path.with_file_name(".").is_dir()));
         Ok(())
     })?;
     for marker_path in marker_paths {

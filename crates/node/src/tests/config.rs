@@ -113,9 +113,8 @@ fn revoked_token_does_not_return_with_a_backup_of_the_configuration() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a revoked token returns after a lost disk")]
-fn revoked_token_does_not_return_with_a_backup_after_a_lost_disk() {
-    assert_eq!(use_revoked_token_after_restore(true), 401, "known bug: a revoked token returns after a lost disk");
+fn revoked_token_does_not_return_with_a_backup_after_a_lost_data_directory() {
+    assert_eq!(use_revoked_token_after_restore(true), 401);
 }
 
 #[test]
