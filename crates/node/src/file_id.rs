@@ -1,13 +1,14 @@
 //! Tells a file from its copies, for the vote record (rule R3).
 
 use std::ffi::c_long;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
 
+use rustix::fs::{major, minor};
 use serde::{Deserialize, Serialize};
 
 /// The values of `statfs.f_type`.
@@ -58,7 +59,7 @@ impl FileId {
             OVERLAY_TYPE if is_lost_alone => {
                 Some("is an overlay that keeps its changes in memory, and so loses them in a power cut")
             }
-            _ if is_lost_alone => Some("is a tmpfs or ramfs, which loses the file in a power cut"),
+            _ if is_lost_alone => Some("is a tmpfs, a ramfs or on a RAM device, which loses the file in a power cut"),
             _ if !self.is_same_file(self) => Some("reports neither a creation time nor an inode generation"),
             _ => None,
         }
@@ -79,12 +80,29 @@ impl FileSystem {
     /// Examines `directory`. Only a `file` in it that is open for writing shows where an overlay keeps its changes.
     pub fn read(directory: &Path, file: Option<&File>) -> io::Result<Self> {
         let kind = rustix::fs::statfs(directory)?.f_type as u32;
+        let device = directory.metadata()?.dev();
         let is_in_memory = match kind {
             OVERLAY_TYPE => file.is_some_and(|file| !has_disk_extents(file)),
-            _ => matches!(kind, TMPFS_TYPE | RAMFS_TYPE),
+            TMPFS_TYPE | RAMFS_TYPE => true,
+            _ => is_memory_device(Path::new(&format!("/sys/dev/block/{}:{}", major(device), minor(device)))),
         };
-        Ok(Self { kind, device: directory.metadata()?.dev(), is_in_memory })
+        Ok(Self { kind, device, is_in_memory })
     }
+}
+
+/// Returns whether the block device with the sysfs directory `path` is known to keep its data in memory: it is zram or a RAM
+/// disk, is mapped onto one, or is a loop device whose file is in memory.
+pub(crate) fn is_memory_device(path: &Path) -> bool {
+    let Ok(path) = path.canonicalize() else { return false };
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let mut lower_devices = fs::read_dir(path.join("slaves")).into_iter().flatten().flatten();
+    let is_file_in_memory = |file_path: String| {
+        FileSystem::read(&Path::new(file_path.trim_end()).with_file_name(""), None).is_ok_and(|it| it.is_in_memory)
+    };
+    name.starts_with("zram")
+        || name.starts_with("ram")
+        || lower_devices.any(|device| is_memory_device(&device.path()))
+        || fs::read_to_string(path.join("loop/backing_file")).is_ok_and(is_file_in_memory)
 }
 
 /// Returns whether `file` supports `FS_IOC_FIEMAP`. An overlay passes that request to its upper layer, whose type it hides.

@@ -3,9 +3,12 @@
 //! The *vote record* is beside the secret key, so it outlives the data directory. A backup of it may predate any vote,
 //! so the record names its own file, and a copy is no evidence. A key's first start also needs the *founding marker*,
 //! which is in the data directory.
+//!
+//! A record that was moved aside is no copy. So a node that has to write another record first raises the key's *epoch*,
+//! which is in a third file, and a record of an earlier epoch counts as a copy.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -33,6 +36,8 @@ const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(50);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// `atomic-write-file` names a temporary file `.NAME.` and this many random letters and digits.
 const TEMPORARY_SUFFIX_BYTES: usize = 6;
+/// The bits of a slot's `sequence` above these are its epoch.
+const EPOCH_SHIFT: u32 = 40;
 const FOUNDING_MARKER_FILE: &str = "founding.marker";
 
 /// The vote record or the founding marker cannot be read or written.
@@ -73,7 +78,7 @@ pub enum VoteRecordError {
 #[derive(Serialize, Deserialize)]
 struct Slot {
     version: u8,
-    /// The number of earlier writes.
+    /// It increases with each write.
     sequence: u64,
     key_hash: Digest,
     /// The file to which the slot was written.
@@ -89,6 +94,15 @@ impl Slot {
         let (content, checksum) = bytes.split_last_chunk()?;
         (crc32fast::hash(content).to_le_bytes() == *checksum).then_some(())?;
         postcard::from_bytes(content).ok().filter(|slot: &Self| slot.version == FORMAT_VERSION)
+    }
+
+    fn get_epoch(&self) -> u64 {
+        self.sequence >> EPOCH_SHIFT
+    }
+
+    /// Keeps the position of the next write, which must not overwrite the latest slot.
+    fn raise_epoch(&mut self, epoch: u64) {
+        self.sequence = self.sequence.max((epoch << EPOCH_SHIFT) + self.sequence % SLOT_COUNT as u64);
     }
 
     /// Durably writes the slot as the successor of the last one, and binds it to `file_id`.
@@ -107,7 +121,7 @@ impl Slot {
 enum Origin {
     /// No valid slot of the key.
     Missing,
-    /// The latest slot was written to another file.
+    /// The latest slot was written to another file, or the key has had another record since.
     Copy,
     /// The latest slot was written to this very file.
     Original,
@@ -117,6 +131,8 @@ struct RecordFile {
     path: PathBuf,
     slot: Slot,
     origin: Origin,
+    /// Whether the original record may exist elsewhere, and no epoch has outdated it yet.
+    is_new_lineage: bool,
 }
 
 impl RecordFile {
@@ -130,16 +146,19 @@ impl RecordFile {
             let slot = bytes.chunks(SLOT_BYTES).filter_map(Slot::from_bytes).max_by_key(|slot| slot.sequence);
             Ok((slot, FileId::read(file)?))
         })?;
-        let (origin, slot) = match slot {
+        let epoch = run_with_record(&path, |_| read_epoch(&path))?;
+        let (origin, mut slot) = match slot {
             Some(slot) if slot.key_hash == key_hash => {
-                (if slot.file_id.is_same_file(&file_id) { Origin::Original } else { Origin::Copy }, slot)
+                let is_original = slot.file_id.is_same_file(&file_id) && slot.get_epoch() >= epoch;
+                (if is_original { Origin::Original } else { Origin::Copy }, slot)
             }
             _ => {
                 let (sequence, chain_ids, content) = (slot.map_or(0, |slot| slot.sequence), Vec::new(), Vec::new());
                 (Origin::Missing, Slot { version: FORMAT_VERSION, sequence, key_hash, file_id, chain_ids, content })
             }
         };
-        Ok(Self { path, slot, origin })
+        slot.raise_epoch(epoch);
+        Ok(Self { path, slot, origin, is_new_lineage: origin != Origin::Original })
     }
 
     /// Opens the file unless it is missing. Only `keygen` and the node create it, so that the node's user is the owner.
@@ -152,6 +171,21 @@ impl RecordFile {
         self.slot.chain_ids.retain(|known_id| *known_id != chain_id);
         self.slot.chain_ids.push(chain_id);
         self.slot.content = content;
+    }
+
+    /// Durably starts an epoch, unless the next write continues the original record.
+    fn outdate_other_records(&mut self) -> Result<(), VoteRecordError> {
+        run_with_record(&self.path, |file| {
+            if self.is_new_lineage || !self.slot.file_id.is_same_file(&FileId::read(file)?) {
+                let epoch = self.slot.get_epoch() + 1;
+                let mut epoch_file = AtomicWriteFile::open(self.path.with_extension("epoch"))?;
+                epoch_file.write_all(epoch.to_string().as_bytes())?;
+                epoch_file.commit()?;
+                self.slot.raise_epoch(epoch);
+                self.is_new_lineage = false;
+            }
+            Ok(())
+        })
     }
 
     fn write_slot(&mut self) -> Result<(), VoteRecordError> {
@@ -234,6 +268,7 @@ impl VoteFiles {
             remove_founding_marker(&directory)?;
         }
         let Some(bytes) = &batch.vote_record else { return Ok(()) };
+        self.record_file.outdate_other_records()?;
         self.record_file.set_content(self.chain_id, bytes.clone());
         self.reuse_time.get_or_insert_with(Instant::now);
         self.record_file.write_slot()
@@ -248,6 +283,7 @@ impl VoteFiles {
     /// A full disk is an error if a try after the one at `start` would exceed [`MAX_BACKUP_AGE`].
     pub fn replace_record_file(&mut self, start: Instant) -> Result<(), VoteRecordError> {
         let Some(reuse_time) = self.reuse_time else { return Ok(()) };
+        self.record_file.outdate_other_records()?;
         match self.record_file.replace_file() {
             // A vote needs no free space, and the old file is still in place. Its slots may be bound to no file by now.
             Err(VoteRecordError::Record { cause, .. })
@@ -356,6 +392,14 @@ pub fn move_founding_marker(old_directory: &Path, new_directory: &Path) -> Resul
 
 fn get_record_path(secret_key_file: &Path) -> PathBuf {
     secret_key_file.with_extension("votes")
+}
+
+/// Returns the epoch of the key whose record is at `record_path`. It is 0 without a valid file.
+fn read_epoch(record_path: &Path) -> io::Result<u64> {
+    match fs::read(record_path.with_extension("epoch")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+        result => Ok(String::from_utf8_lossy(&result?).parse::<u16>().map_or(0, u64::from)),
+    }
 }
 
 /// Removes the temporary files that an interrupted [`RecordFile::replace_file`] left beside `record_path`.

@@ -70,6 +70,7 @@ pub(super) fn check_frames(directory: &Path) -> Result<(), StorageFault> {
     let is_header_valid = checksum.add_bytes(&header[..24]) == header[24..];
     let mut salt = is_header_valid.then(|| header[16..24].to_vec());
     let (mut invalid_number, mut has_later_commit) = ((!is_header_valid).then_some(1), false);
+    let mut has_invalid_tail = false;
     for index in 0..content_bytes / frame_bytes {
         input.read_exact(&mut frame)?;
         // Frames with another salt remain from before the last restart of the log.
@@ -87,6 +88,10 @@ pub(super) fn check_frames(directory: &Path) -> Result<(), StorageFault> {
         // If a sector ends before the salt, the commit mark may be that of an overwritten frame.
         let is_split = (HEADER_BYTES + index * frame.len() + 8).is_multiple_of(SECTOR_BYTES);
         has_later_commit = frame[4..8] != [0; 4] && !is_split;
+        has_invalid_tail = true;
+    }
+    if has_invalid_tail {
+        tracing::warn!("dropping the last transaction of {WAL_FILE}, which a power cut has torn or which is damaged");
     }
     Ok(())
 }

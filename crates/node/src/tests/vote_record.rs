@@ -13,7 +13,7 @@ use slotledger_replica::WriteBatch;
 use super::faulty_disk::{Fault, FaultyDisk, Operation};
 use super::fixture::{Depot, create_key};
 use super::storage::open_storage;
-use crate::file_id::{EXFAT_TYPE, FAT_TYPE, FileId, FileSystem, OVERLAY_TYPE, TMPFS_TYPE};
+use crate::file_id::{EXFAT_TYPE, FAT_TYPE, FileId, FileSystem, OVERLAY_TYPE, TMPFS_TYPE, is_memory_device};
 use crate::vote_record::VoteFiles;
 use crate::{Config, adopt_vote_record, create_vote_record, move_founding_marker, record_join};
 
@@ -101,6 +101,51 @@ fn a_hard_link_from_before_the_first_join_gets_no_marker() {
     fs::rename(&backup_path, &path).unwrap();
     join_ledger(&config, CHAIN_ID);
     assert!(!read_files(&config, CHAIN_ID).1);
+}
+
+#[test]
+fn record_that_was_moved_aside_while_the_key_voted_returns_as_a_copy() {
+    for is_moved_while_running in [false, true] {
+        let Depot { config, directory, .. } = create_joined_depot();
+        let (path, other_path) = (config.secret_key_file.with_extension("votes"), directory.path().join("aside"));
+        write_vote(&config, 7);
+        let open_files = || VoteFiles::open(&config, &create_key(1).public_key(), CHAIN_ID).unwrap().0;
+        let running_files = is_moved_while_running.then(open_files);
+        fs::rename(&path, &other_path).unwrap();
+        let batch = WriteBatch { vote_record: Some(vec![8]), ..WriteBatch::default() };
+        running_files.unwrap_or_else(open_files).write_batch(&batch).unwrap();
+        assert!(!is_record_copy(&config));
+        fs::rename(&other_path, &path).unwrap();
+        assert!(is_record_copy(&config), "is_moved_while_running: {is_moved_while_running}");
+        write_vote(&config, 9);
+        assert_eq!((is_record_copy(&config), read_files(&config, CHAIN_ID).0), (false, Some(vec![9])));
+    }
+}
+
+#[test]
+fn block_device_is_in_memory_if_it_or_a_device_below_it_is() {
+    let directory = tempfile::tempdir().unwrap();
+    let create_path = |path: &str| directory.path().join(path);
+    for path in ["zram0", "ram1/ram1p1", "mmcblk0/mmcblk0p2", "dm-0/slaves", "dm-1/slaves", "loop0/loop", "loop1/loop"]
+    {
+        fs::create_dir_all(create_path(path)).unwrap();
+    }
+    std::os::unix::fs::symlink("../../zram0", create_path("dm-0/slaves/zram0")).unwrap();
+    std::os::unix::fs::symlink("../../mmcblk0/mmcblk0p2", create_path("dm-1/slaves/mmcblk0p2")).unwrap();
+    fs::write(create_path("loop0/loop/backing_file"), "/dev/shm/key.img\n").unwrap();
+    fs::write(create_path("loop1/loop/backing_file"), "/proc/key.img\n").unwrap();
+    for (path, is_expected) in [
+        ("zram0", true),
+        ("ram1/ram1p1", true),
+        ("dm-0", true),
+        ("loop0", true),
+        ("mmcblk0/mmcblk0p2", false),
+        ("dm-1", false),
+        ("loop1", false),
+        ("missing", false),
+    ] {
+        assert_eq!(is_memory_device(&create_path(path)), is_expected, "{path}");
+    }
 }
 
 #[test]
