@@ -25,11 +25,17 @@ pub struct PendingEntry {
     write_id: WriteId,
     /// Whether it is a withdrawal for which no [`Hold`] has had the final entry. All later entries wait behind it.
     awaits_target: bool,
+    /// The scan that `entry` replaces, if that is a cancellation. The scan may have gone on air before.
+    cancelled_scan: Option<EncodedEntry>,
 }
 
 impl PendingEntry {
     fn new(ticket: SubmissionNumber, entry: EncodedEntry, accepted_us: Option<i64>, write_id: WriteId) -> Self {
-        Self { ticket, awaits_target: entry.is_withdrawal(), entry, accepted_us, write_id }
+        Self { ticket, awaits_target: entry.is_withdrawal(), entry, accepted_us, write_id, cancelled_scan: None }
+    }
+
+    fn get_submitted_entry(&self) -> &EncodedEntry {
+        self.cancelled_scan.as_ref().unwrap_or(&self.entry)
     }
 }
 
@@ -41,7 +47,7 @@ pub struct Hold {
     pub first_ticket: Option<SubmissionNumber>,
     /// The depot's due date report, which overtakes the queue.
     pub date_report: Option<EncodedEntry>,
-    /// The final entry of each such withdrawal.
+    /// The final entry of each such withdrawal, and the cancellation of each withdrawn scan that must not execute.
     pub withdrawals: Vec<(SubmissionNumber, EncodedEntry)>,
 }
 
@@ -256,10 +262,12 @@ impl PendingQueue {
             && self.entries.front().is_none_or(|head| head.entry != *entry)
     }
 
-    /// Replaces the withdrawal with `ticket` by `entry`, and returns that ticket, if it still awaits its target.
+    /// Replaces the withdrawal with `ticket` by `entry`, and returns that ticket, if it still awaits its target. It does
+    /// the same for a scan and its cancellation.
     fn set_target(&mut self, ticket: SubmissionNumber, entry: EncodedEntry) -> Option<SubmissionNumber> {
         let index = self.entries.binary_search_by_key(&ticket, |pending| pending.ticket).ok()?;
-        let pending = self.entries.get_mut(index).filter(|pending| pending.awaits_target)?;
+        let pending = self.entries.get_mut(index).filter(|pending| pending.awaits_target || pending.entry.is_scan())?;
+        pending.cancelled_scan = entry.is_cancellation().then(|| pending.entry.clone());
         self.total_bytes = self.total_bytes + entry.as_bytes().len() - pending.entry.as_bytes().len();
         (pending.entry, pending.awaits_target) = (entry, false);
         Some(ticket)
@@ -282,7 +290,9 @@ impl PendingQueue {
         if let Some(index) = self.overtaking_entries.iter().position(|pending| pending.entry == *entry) {
             return Some(self.overtaking_entries.remove(index).ticket);
         }
-        if self.is_last_sender && self.entries.front().is_some_and(|head| head.entry.is_same_submission(entry)) {
+        if self.is_last_sender
+            && self.entries.front().is_some_and(|head| head.get_submitted_entry().is_same_submission(entry))
+        {
             let head = self.entries.pop_front()?;
             self.total_bytes -= head.entry.as_bytes().len();
             return Some(head.ticket);
@@ -295,7 +305,8 @@ impl PendingQueue {
     }
 
     fn remove_entries(&mut self, mut is_removed: impl FnMut(&EncodedEntry) -> bool) -> Vec<SubmissionNumber> {
-        let (removed, kept): (VecDeque<_>, _) = self.entries.drain(..).partition(|pending| is_removed(&pending.entry));
+        let (removed, kept): (VecDeque<_>, _) =
+            self.entries.drain(..).partition(|pending| is_removed(pending.get_submitted_entry()));
         self.entries = kept;
         self.total_bytes -= removed.iter().map(|pending| pending.entry.as_bytes().len()).sum::<usize>();
         removed.into_iter().map(|pending| pending.ticket).collect()

@@ -14,6 +14,7 @@ use crate::{
 pub const NO_TARGET: u64 = 1 << 40;
 /// The target of a withdrawal without an offline tag, until its node knows the true one.
 const UNRESOLVED_TARGET: u64 = NO_TARGET + 1;
+const CANCELLATION_TARGET: u64 = NO_TARGET + 2;
 
 impl Ledger {
     /// Returns the withdrawal that a depot queues if its offline counter does not take it.
@@ -25,7 +26,7 @@ impl Ledger {
     /// Describes `entry`, which had `movements`. A withdrawal names only a target that it has reversed.
     pub fn describe_executed_entry(&self, entry: &EncodedEntry, movements: &[Movement]) -> EntryRequest {
         let mut request = self.describe_entry(entry);
-        if entry.is_withdrawal() || request.target_sequence == Some(NO_TARGET) {
+        if entry.is_withdrawal() || entry.is_cancellation() || request.target_sequence == Some(NO_TARGET) {
             let sequence = entry.resolve_target(movements).get_reversed_sequence();
             request.target_sequence = sequence.filter(|_| !movements.is_empty());
         }
@@ -40,6 +41,16 @@ impl Ledger {
 }
 
 impl EncodedEntry {
+    /// Returns the entry that goes on air instead of a withdrawn scan. It keeps the numbers of the later entries, and is rejected.
+    pub fn create_cancellation() -> Self {
+        encode_withdrawal(CANCELLATION_TARGET, &Facts::default())
+    }
+
+    /// Returns whether the entry is the result of [`Self::create_cancellation`].
+    pub fn is_cancellation(&self) -> bool {
+        self.get_reversed_sequence() == Some(CANCELLATION_TARGET)
+    }
+
     /// Returns the target that the entry states, if it is a reversal.
     pub fn get_reversed_sequence(&self) -> Option<u64> {
         if let Entry::Reverse(Reverse { sequence, .. }) = self.decode() { Some(sequence) } else { None }
@@ -73,6 +84,7 @@ impl EncodedEntry {
     /// Returns whether `committed_entry` is a form in which this pending entry may have gone on air.
     pub fn is_same_submission(&self, committed_entry: &Self) -> bool {
         self == committed_entry
+            || committed_entry.is_cancellation() && self.is_scan()
             || self.is_withdrawal()
                 && committed_entry.get_reversed_sequence().is_some_and(|it| self.with_target(it) == *committed_entry)
     }

@@ -90,7 +90,7 @@ pub fn revoke_token(path: &Path, name: &str, keeps_supervisor: bool) -> Result<(
         marker_paths.extend(paths.filter(|path| path.with_file_name(".").is_dir()));
         Ok(())
     })?;
-    for marker_path in marker_paths {
+    for marker_path in marker_paths.into_iter().filter(|path| !path.exists()) {
         File::create_new(&marker_path).and_then(|_| sync_parent_directory(&marker_path)).with_context(|| {
             format!("the token is revoked, but a backup could restore it: cannot create {}", marker_path.display())
         })?;

@@ -283,10 +283,8 @@ impl OwnEntryResolver {
         {
             let sequence = commit.sequences[first_index];
             let committed = self.committed.find_entry_from(sequence)?.filter(|found| found.sequence == sequence);
-            if committed
-                .as_ref()
-                .is_some_and(|found| (found.height, &found.entry_bytes[..]) != (height, entry.as_bytes()))
-            {
+            let is_same_entry = |bytes: &[u8]| bytes == entry.as_bytes() || entry.is_cancellation();
+            if committed.as_ref().is_some_and(|found| found.height != height || !is_same_entry(&found.entry_bytes)) {
                 return Err(RestoreError::OtherHistory(height));
             }
             let ticket = committed.map(|found| found.ticket);

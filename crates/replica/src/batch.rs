@@ -150,7 +150,8 @@ fn write_commit<T: Transaction>(
     {
         let position = Position { height: commit.header.height, index, sequence: commit.sequences[index] };
         let state = SubmissionState::Committed(position, commit.outcomes[index].clone());
-        transaction.resolve_submission(ticket, state, Some(entry))?;
+        // A cancelled scan keeps its content, by which its verdict and its retries are decided.
+        transaction.resolve_submission(ticket, state, Some(entry).filter(|entry| !entry.is_cancellation()))?;
     }
     transaction.insert_unmatched_entries(commit)?;
     resolve_as_unknown(transaction, &commit.unknown_tickets)?;

@@ -110,12 +110,15 @@ pub struct ScanDecision {
     pub kind: DecisionKind,
     /// The id of the entry that books the goods instead.
     pub replacement_id: Option<String>,
+    /// If a withdrawal has found the scan pending, the sequence numbers of the first pending entry and of the scan. Both
+    /// omit the generated entries that have committed since.
+    pub queue_position: Option<(u64, u64)>,
 }
 
 impl ScanDecision {
     /// Returns the decision without a replacement.
     pub fn new(target_id: &str, kind: DecisionKind) -> Self {
-        Self { target_id: target_id.into(), kind, replacement_id: None }
+        Self { target_id: target_id.into(), kind, replacement_id: None, queue_position: None }
     }
 }
 

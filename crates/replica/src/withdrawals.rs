@@ -5,19 +5,23 @@ use std::collections::BTreeMap;
 use slotledger_core_api::SubmissionNumber;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::DecisionKind;
-use slotledger_ledger::{EncodedEntry, Ledger, NO_TARGET};
+use slotledger_ledger::{EncodedEntry, Entry, Ledger, Line, NO_TARGET, Outcome};
 
 use crate::records::{ScanDecision, Submission, SubmissionState};
 use crate::store::Store;
 use crate::view::View;
 
-/// Returns the final entry of each withdrawal in `pending_submissions` whose scan has a result.
+/// The undo log keeps this many entries of any size. A withdrawal further behind its scan may come too late.
+const MAX_WITHDRAWAL_DISTANCE: u64 = 100;
+
+/// Returns the final entry of each withdrawal in `pending_submissions` whose scan has a result, and of each cancelled scan.
 pub(crate) fn resolve_withdrawals<S: Store>(
     view: &View,
     store: &S,
     pending_submissions: &[Submission],
 ) -> Result<Vec<(SubmissionNumber, EncodedEntry)>, S::Error> {
-    let mut entries = Vec::new();
+    let cancelled_scans = list_cancelled_scans(pending_submissions).into_iter().map(|it| &pending_submissions[it]);
+    let mut entries = Vec::from_iter(cancelled_scans.map(|scan| (scan.ticket, EncodedEntry::create_cancellation())));
     for withdrawal in pending_submissions.iter().filter(|it| view.is_recovered && it.entry.is_withdrawal()) {
         let target = find_target(view, store, withdrawal)?;
         entries.extend(target.map(|sequence| (withdrawal.ticket, withdrawal.entry.with_target(sequence))));
@@ -31,10 +35,15 @@ pub(crate) fn predict_targets<S: Store>(
     store: &S,
     submissions: &mut [Submission],
 ) -> Result<(), S::Error> {
+    let cancelled_indexes = list_cancelled_scans(submissions);
+    for &index in &cancelled_indexes {
+        submissions[index].entry = EncodedEntry::create_cancellation();
+    }
     for index in 0..submissions.len() {
         let withdrawal = &submissions[index];
         let Some(target_id) = withdrawal.get_withdrawn_id() else { continue };
         let sequence = match submissions[..index].iter().position(|it| it.id.as_deref() == Some(target_id)) {
+            Some(scan_index) if cancelled_indexes.contains(&scan_index) => NO_TARGET,
             Some(scan_index) => view.ledger.get_next_sequence(view.depot) + scan_index as u64,
             None => find_target(view, store, withdrawal)?.unwrap_or(NO_TARGET),
         };
@@ -43,21 +52,59 @@ pub(crate) fn predict_targets<S: Store>(
     Ok(())
 }
 
+/// Returns the indexes of the scans in `queue` that are replaced on air, because their withdrawals could come too late.
+fn list_cancelled_scans(queue: &[Submission]) -> Vec<usize> {
+    let find_scan = |(index, withdrawal): (usize, &Submission)| {
+        let target_id = withdrawal.get_withdrawn_id()?;
+        let scan_index = queue[..index].iter().position(|it| it.id.as_deref() == Some(target_id))?;
+        let scan = Some(&queue[scan_index]).filter(|scan| scan.entry.is_scan() && is_distant(scan, withdrawal))?;
+        // A count that was ordered against the scan is rejected if that scan gets another outcome.
+        let scan_entry = scan.entry.decode();
+        let is_count_of_goods = |submission: &Submission| {
+            let entry = submission.entry.decode();
+            let has_item = |line: &Line| scan_entry.get_lines().iter().any(|it| it.item == line.item);
+            matches!(entry, Entry::Count(_)) && entry.get_lines().iter().any(has_item)
+        };
+        (!queue[scan_index..index].iter().any(is_count_of_goods)).then_some(scan_index)
+    };
+    queue.iter().enumerate().filter_map(find_scan).collect()
+}
+
+fn is_distant(scan: &Submission, withdrawal: &Submission) -> bool {
+    withdrawal.ticket - scan.ticket > MAX_WITHDRAWAL_DISTANCE
+}
+
 /// Returns the sequence number of the scan of `withdrawal`, or [`NO_TARGET`]. It is `None` while that scan is pending.
 fn find_target<S: Store>(view: &View, store: &S, withdrawal: &Submission) -> Result<Option<u64>, S::Error> {
     let scan = withdrawal.get_withdrawn_id().map_or(Ok(None), |id| store.find_submission(id))?;
-    match scan.filter(|scan| scan.ticket < withdrawal.ticket).map(|scan| scan.state) {
-        Some(SubmissionState::Pending) => return Ok(None),
-        Some(SubmissionState::Committed(position, _)) => return Ok(Some(position.sequence)),
-        Some(SubmissionState::Unknown) | None => {}
-    }
+    let scan = scan.filter(|scan| scan.ticket < withdrawal.ticket);
+    let skipped_sequence = match scan.as_ref().map(|scan| (scan, &scan.state)) {
+        Some((_, SubmissionState::Pending)) => return Ok(None),
+        Some((scan, SubmissionState::Committed(_, Outcome::Rejected(_)))) if is_distant(scan, withdrawal) => {
+            return Ok(Some(NO_TARGET));
+        }
+        Some((_, SubmissionState::Committed(position, _))) => return Ok(Some(position.sequence)),
+        Some((scan, SubmissionState::Unknown)) => find_skipped_scan(view, scan, withdrawal),
+        None => None,
+    };
     // A device of release 0.4.0 resends no id, and the scan may have committed from a lost disk or in a skipped block.
     // It is then no other submission of this disk.
     let next_sequence = view.ledger.get_next_sequence(view.depot);
-    Ok(Some(match view.ledger.predict_withdrawn_sequence(view.depot, &withdrawal.entry) {
+    Ok(Some(match view.ledger.predict_withdrawn_sequence(view.depot, &withdrawal.entry).or(skipped_sequence) {
         Some(sequence) if sequence < next_sequence && !store.has_submission(sequence)? => sequence,
         _ => NO_TARGET,
     }))
+}
+
+/// Returns the sequence number that `scan` had in the queue of `withdrawal`, if that entry is an issue to its household.
+fn find_skipped_scan(View { ledger, depot, .. }: &View, scan: &Submission, withdrawal: &Submission) -> Option<u64> {
+    let (first_sequence, predicted_sequence) = withdrawal.decision.as_ref()?.queue_position?;
+    let count_generated = |sequence| ledger.count_generated_entries(*depot, sequence);
+    let is_position = |&it: &u64| it == predicted_sequence + count_generated(first_sequence) - count_generated(it + 1);
+    let sequence = (predicted_sequence..).find(is_position)?;
+    let find_household = |card: Option<_>| ledger.find_household_number(card?, None);
+    let household = find_household(ledger.find_issued_goods(*depot, sequence)?.card)?;
+    (find_household(ledger.describe_entry(&scan.entry).household) == Some(household)).then_some(sequence)
 }
 
 /// Returns the withdrawals in `pending_submissions` that name their scan only by its position, each with that scan's id.

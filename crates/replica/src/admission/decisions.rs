@@ -389,11 +389,18 @@ impl Replica {
         &Context { view, store, depot, ledger, clock, .. }: &Context<S>,
         (id, draft): (&str, &Draft),
         entry: EncodedEntry,
-        decision: ScanDecision,
+        mut decision: ScanDecision,
         submissions: &mut Vec<Submission>,
     ) -> AdmissionResult<SubmissionNumber, S> {
         let sequence = self.queue.get_next_client_sequence(view, store).map_err(AdmissionError::Store)?;
         let created_unix_ms = draft.repetition.as_ref().map(|repetition| repetition.check.created_unix_ms);
+        if entry.is_withdrawal() && entry.get_offline_tag().is_none() {
+            let queue = self.queue.list_queued_submissions(store).map_err(AdmissionError::Store)?;
+            let first_sequence = ledger.get_next_sequence(depot);
+            let mut client_submissions = queue.iter().filter(|it| !it.entry.decode().is_system()).zip(first_sequence..);
+            let scan = client_submissions.find(|(it, _)| it.id.as_ref() == Some(&decision.target_id));
+            decision.queue_position = scan.map(|(_, sequence)| (first_sequence, sequence));
+        }
         let new_submission = NewSubmission {
             id: Some(id.into()),
             request_hash: Some(hash_request(&draft.request)),

@@ -2,9 +2,10 @@
 
 use serde_json::{Value, json};
 use slotledger_http_api::Role;
+use slotledger_ledger::{DateReport, Entry};
 use slotledger_replica::{Attempt, Draft, Refusal, SubmissionState};
 
-use super::{Backup, Depot, HOUSEHOLD_COUNT, OPENING_STOCK, World, create_genesis};
+use super::{Backup, Depot, HOUSEHOLD_COUNT, OPENING_STOCK, QueuedEntry, World, create_genesis};
 
 /// More than the ledger's undo log holds for one depot.
 const DISTANT_ENTRY_COUNT: u64 = 3000;
@@ -128,14 +129,13 @@ fn restored_backup_does_not_commit_a_withdrawn_scan() {
     assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK);
 }
 
-#[test]
-#[should_panic(expected = "known bug: a distant withdrawal leaves its scan booked")]
-fn withdrawal_reverses_its_scan_after_thousands_of_other_entries() {
-    let mut world = World::new(&create_genesis(), 0);
-    world.start_day(0);
-    world.drain_queues();
+/// Withdraws a scan after [`DISTANT_ENTRY_COUNT`] offline issues of 1 g, and calls `end_outage` with the scan's batch.
+/// Returns the quantity that stays booked for the scan.
+fn withdraw_distant_scan(end_outage: impl FnOnce(&mut World, Vec<QueuedEntry>)) -> u64 {
+    let mut world = World::create_running(0);
     let scan = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 0});
-    let (clock, (scan_id, _)) = (world.get_clock(), world.submit_request(0, scan).unwrap());
+    let (clock, (scan_id, _)) = (world.get_clock(), world.submit_request(0, scan.clone()).unwrap());
+    let scan_batch = world.depots[0].list_sendable_entries(world.get_ledger());
     world.depots[0].review_state(false, clock);
     let Depot { replica, view, .. } = &mut world.depots[0];
     replica.open_offline_counter(view, clock).unwrap();
@@ -144,15 +144,64 @@ fn withdrawal_reverses_its_scan_after_thousands_of_other_entries() {
         world.submit_request(0, issue).unwrap();
     }
     world.submit_request(0, json!({"kind": "reverse", "target_id": scan_id, "is_offline": true})).unwrap();
+    world.depots[0].review_state(false, clock);
+    end_outage(&mut world, scan_batch);
     while !world.depots[0].is_idle() {
+        world.depots[0].receive_blocks(&world.chain, world.chain.len() as u64);
+        world.depots[0].review_state(true, clock);
         let mut entries = world.depots[0].list_sendable_entries(world.get_ledger());
         entries.truncate(100);
         world.commit_block(vec![(0, entries)]);
-        world.depots[0].receive_blocks(&world.chain, world.chain.len() as u64);
-        world.depots[0].review_state(true, clock);
     }
-    let stock = world.get_ledger().get_stock(0, 0);
-    assert_eq!(stock, OPENING_STOCK - DISTANT_ENTRY_COUNT, "known bug: a distant withdrawal leaves its scan booked");
+    let submission = world.depots[0].submit_request(&scan_id, scan, Role::Clerk, clock).unwrap();
+    assert!(submission.entry.is_scan() && submission.get_sequence().is_some(), "{submission:?}");
+    OPENING_STOCK - DISTANT_ENTRY_COUNT - world.get_ledger().get_stock(0, 0)
+}
+
+#[test]
+fn withdrawal_reverses_its_scan_after_thousands_of_other_entries() {
+    assert_eq!(withdraw_distant_scan(|_, _| {}), 0);
+}
+
+#[test]
+fn distant_withdrawal_takes_effect_across_a_restart_with_its_scan_on_air() {
+    let booked_quantity = withdraw_distant_scan(|world, _| {
+        let entries = world.depots[0].list_sendable_entries(world.get_ledger())[..5].to_vec();
+        world.commit_block(vec![(0, entries)]);
+        let (backup, record) = (world.depots[0].take_backup(), world.depots[0].get_record());
+        world.depots[0] = Depot::boot(0, backup, Some(record), world.create_id());
+    });
+    assert_eq!(booked_quantity, 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a distant withdrawal leaves a committed scan booked")]
+fn distant_withdrawal_reverses_a_scan_that_committed_as_the_outage_began() {
+    let booked_quantity = withdraw_distant_scan(|world, scan_batch| _ = world.commit_block(vec![(0, scan_batch)]));
+    assert_eq!(booked_quantity, 0, "known bug: a distant withdrawal leaves a committed scan booked");
+}
+
+#[test]
+fn withdrawal_with_the_counter_closed_reverses_only_its_scan_in_a_gap() {
+    for (withdrawn_index, has_report) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut world, quantities) = (World::create_running(0), [1, 10]);
+        let scan_ids = quantities.map(|quantity| {
+            let scan = json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": 0});
+            world.submit_request(0, scan).unwrap().0
+        });
+        world.submit_request(0, json!({"kind": "reverse", "target_id": scan_ids[withdrawn_index]})).unwrap();
+        let mut entries = world.depots[0].list_sendable_entries(world.get_ledger());
+        if has_report {
+            let report = Entry::DateReport(DateReport::Calendar { date: world.get_ledger().date() });
+            entries.insert(1, (report.encode().unwrap(), None));
+        }
+        world.commit_block(vec![(0, entries)]);
+        world.depots[0].install_checkpoint(&world.chain);
+        assert_eq!(world.depots[0].find_state(&scan_ids[withdrawn_index]), Some(SubmissionState::Unknown));
+        world.drain_queues();
+        let expected_stock = OPENING_STOCK - quantities[1 - withdrawn_index];
+        assert_eq!(world.get_ledger().get_stock(0, 0), expected_stock, "scan {withdrawn_index}, report: {has_report}");
+    }
 }
 
 #[test]
