@@ -37,4 +37,18 @@ describeOnDevices("holds", 1, ({ node, openAs }) => {
     await verdict.filter({ hasText: "is now on hold" }).waitFor({ state: "detached" });
     await assertVerdict(counterPage, "clinic-1", "Hand over");
   });
+
+  it("releases a held lot that has run out", async (test) => {
+    const goods = { item: "amoxicillin", lot: "B2" };
+    await node.commitEntry({ kind: "receive", ...goods, quantity: 5, expires_on: "2089-01-31" });
+    await node.commitEntry({ kind: "hold_lot", ...goods });
+    await node.commitEntry({ kind: "write_off", ...goods, quantity: 5 });
+    const page = await openAs(test, "supervisor", "Stock");
+    const row = locateRow(page, "On hold without stock", "B2");
+    await clickButton(row, "Release");
+    await submitDialog(page);
+    await row.waitFor({ state: "hidden" });
+    const lots = await node.sendRequest(`lots?depot=${(await node.sendRequest("session")).depot}`);
+    assert.equal(lots.empty_lot_holds, undefined);
+  });
 });

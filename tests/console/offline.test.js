@@ -11,6 +11,7 @@ import {
   assertVerdict,
   clickButton,
   locateCard,
+  locateRow,
   openPage,
   scanCard,
   setBasket,
@@ -163,6 +164,13 @@ it("serves for two days across a period's end and power cuts, and no household c
   assert.match(await serveCard(page, 15, "Hand over offline"), /No other depot has seen it/);
   assert.match(await serveCard(page, 99, "Do not hand over"), /home/);
   assert.equal(await collectElsewhere(15), "away_from_home");
+  const householdsPage = await openAs(test, "secondClerk", "Households");
+  for (const [card, expectedText] of Object.entries({ 12: /10 L\s+0 L\s+10 L/, 14: /10 L\s+10 L\s+0 L/ })) {
+    await scanCard(householdsPage, card);
+    await householdsPage.getByRole("heading", { name: `Card ${card}` }).waitFor();
+    await waitForText(locateRow(householdsPage, "Household", "kerosene"), expectedText);
+  }
+  await householdsPage.close();
 
   // The counter stays open through a power cut, and remembers whom it has served.
   await restartNode();

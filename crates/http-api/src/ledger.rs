@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{NodeIndex, PublicKey};
 use slotledger_ledger::{
-    AfterSequence, Balance, DecidedProposal, DepotView, FlagView, LotCode, LotView, MessageView, PendingProposal,
-    ProvisionalView, RegisterRow, StockRequestView, TransferView, WaybillView,
+    AfterSequence, Balance, DecidedProposal, DepotView, EmptyLotHold, FlagView, LotCode, LotView, MessageView,
+    PendingProposal, ProvisionalView, RegisterRow, StockRequestView, TransferView, WaybillView,
 };
 use utoipa::ToSchema;
 
@@ -81,6 +81,9 @@ pub struct Depots {
 pub struct Lots {
     /// The lots by depot, item and expiry date.
     pub lots: Vec<LotView>,
+    /// If the request names a depot, its holds on lots that have run out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub empty_lot_holds: Vec<EmptyLotHold>,
 }
 
 /// The reply to `GET /v1/recalls/{item}`.

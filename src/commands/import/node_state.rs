@@ -51,7 +51,7 @@ impl NodeReader<'_> {
 
     pub fn read_depot_state(&self, catalog: &Catalog) -> anyhow::Result<DepotState> {
         let index = self.retry(Client::get_session)?.depot;
-        let Lots { lots } = self.retry(|client| client.get_lots(Some(index)))?.content;
+        let Lots { lots, .. } = self.retry(|client| client.get_lots(Some(index)))?.content;
         let (date, GenesisDate { start_date }) =
             (self.retry(Client::get_status)?.date, self.retry(Client::get_genesis)?);
         let ration_periods =

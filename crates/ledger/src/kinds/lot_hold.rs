@@ -8,7 +8,7 @@ use super::{
     tags::{SUBTAG_LOT_HOLD, write_subtag},
 };
 use crate::{
-    Catalog, DecodeError, EncodeError, EntryKind, EntryRequest, ItemIndex, LotCode, Rejection, RequestError,
+    Catalog, DecodeError, EncodeError, EntryKind, EntryRequest, ItemIndex, Ledger, LotCode, Rejection, RequestError,
     fields::{FieldReader, FieldWriter, ITEM_ORDER},
     request::take_field,
     rules::Executor,
@@ -74,6 +74,31 @@ impl LotHolds {
     /// Returns the sequence number of the entry that holds `lot` of `item`.
     pub fn find_sequence(&self, item: ItemIndex, lot: &LotCode) -> Option<u64> {
         self.0.iter().find(|(_, hold)| hold.item == item && hold.lot == *lot).map(|(sequence, _)| *sequence)
+    }
+}
+
+/// A hold on a lot that has run out. It still stops the issue of a later delivery of that lot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct EmptyLotHold {
+    /// The item's code.
+    pub item: String,
+    /// The lot.
+    pub lot: LotCode,
+    /// The entry by which the depot has put it on hold. Reversing that entry releases it.
+    pub hold_sequence: u64,
+}
+
+impl Ledger {
+    /// Returns `depot`'s holds on the lots that it has no stock of, oldest first.
+    pub fn list_empty_lot_holds(&self, depot: NodeIndex) -> Vec<EmptyLotHold> {
+        let LotHolds(mut holds) = self.state.get(depot).unwrap_or_default();
+        holds.retain(|(_, hold)| self.get_lot_stock(depot, hold.item, Some(&hold.lot)) == 0);
+        let describe_hold = |(hold_sequence, LotHold { item, lot })| EmptyLotHold {
+            item: self.catalog().items[usize::from(item)].code.clone(),
+            lot,
+            hold_sequence,
+        };
+        holds.into_iter().map(describe_hold).collect()
     }
 }
 

@@ -37,7 +37,7 @@ pub use self::{
     household::HouseholdEntry,
     issue::Issue,
     late_issue::LateIssue,
-    lot_hold::LotHold,
+    lot_hold::{EmptyLotHold, LotHold},
     message::{MAX_DAILY_MESSAGES, Message},
     receive::Receive,
     replace_card::ReplaceCard,

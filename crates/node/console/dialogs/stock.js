@@ -98,7 +98,7 @@ export function openHoldDialog(context, { item, lot }) {
 
 /**
  * @param {Context} context
- * @param {Lot} lot
+ * @param {Pick<Lot, "lot" | "hold_sequence">} lot
  */
 export function openReleaseDialog(context, { lot, hold_sequence: sequence }) {
   const hint = createHint("This depot can issue the lot again.");

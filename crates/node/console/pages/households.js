@@ -5,14 +5,14 @@ import { createQuantityColumn } from "../columns.js";
 import { openFlagCardDialog, openReplaceCardDialog } from "../dialogs/corrections.js";
 import { openMergeDialog, openRegisterDialog, openSplitDialog } from "../dialogs/household.js";
 import { createButton, createElement, createNote, createTable, updateText } from "../dom.js";
-import { normalizeCard } from "../entry.js";
+import { getLines, normalizeCard } from "../entry.js";
 import { formatDate, getDepotName, getItemName } from "../format.js";
 import { createLedgerPage } from "../ledger-page.js";
 import { createProvisionalPanel } from "../provisional-changes.js";
 import { createScanForm } from "../scanner.js";
 
 /** @import { Column } from "../dom.js" */
-/** @import { Allowance, Card, Catalog, Context, Household } from "../types.js" */
+/** @import { Allowance, Card, Catalog, Context, Household, Submission } from "../types.js" */
 
 /**
  * @param {Catalog} catalog
@@ -44,11 +44,31 @@ function describeHousehold(catalog, household) {
 }
 
 /**
+ * @param {Allowance} allowance According to the ledger.
+ * @param {Submission[]} pendingEntries Those of the household.
+ * @param {number} depot The node's.
+ * @returns {Allowance} It includes the goods that the offline counter has handed over.
+ */
+function addOfflineHandovers(allowance, pendingEntries, depot) {
+  let { used, remaining, last_collection: lastCollection } = allowance;
+  for (const { entry, decision } of pendingEntries) {
+    const isReplaced = decision && (decision.kind !== "given" || decision.withdrawal_id);
+    if (!entry.is_offline || !["issue", "basket"].includes(entry.kind) || isReplaced) continue;
+    const date = entry.occurred_on ?? "";
+    for (const { quantity } of getLines(entry).filter(({ item }) => item === allowance.item)) {
+      if (date >= (lastCollection?.date ?? "")) lastCollection = { depot, date };
+      if (date < allowance.renews_on) [used, remaining] = [used + Number(quantity), remaining - Number(quantity)];
+    }
+  }
+  return { ...allowance, used, remaining: Math.max(0, remaining), last_collection: lastCollection };
+}
+
+/**
  * @param {Context} context
  * @returns {HTMLElement}
  */
 export function createHouseholdsPage(context) {
-  const { catalog, hasRole } = context;
+  const { api, catalog, hasRole } = context;
   /** @type {Card} */
   let card = "";
   let size = 0;
@@ -97,6 +117,9 @@ export function createHouseholdsPage(context) {
       if (card === "") return;
       /** @type {Household} */
       const household = await read(getHouseholdPath(card));
+      // It follows the first read, so that an entry which commits in between is not added twice.
+      /** @type {{entries: Submission[]}} */
+      const { entries } = await read("entries", { status: "pending", household: requestedCard });
       if (requestedCard !== card) return;
       updateText(title, `Card ${card}`);
       updateText(statusText, describeHousehold(catalog, household));
@@ -105,7 +128,7 @@ export function createHouseholdsPage(context) {
       replaceButton.hidden = mergeButton.hidden = household.status !== "registered" || !hasRole("supervisor");
       splitButton.hidden = replaceButton.hidden || size < 2;
       registerButton.hidden = !["unknown", "unregistered"].includes(household.status) || !hasRole("supervisor");
-      table.update(household.allowances);
+      table.update(household.allowances.map((row) => addOfflineHandovers(row, entries, api.session.depot)));
       result.hidden = false;
     },
   );

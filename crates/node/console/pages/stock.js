@@ -18,6 +18,8 @@ import { createLedgerPage } from "../ledger-page.js";
 /** @import { Column } from "../dom.js" */
 /** @import { Balance, Context, Lot, Waybill } from "../types.js" */
 
+/** @typedef {Pick<Lot, "item" | "lot" | "hold_sequence">} EmptyLotHold */
+
 /**
  * @param {Context} context
  * @returns {HTMLElement}
@@ -65,6 +67,20 @@ export function createStockPage(context) {
     createQuantityColumn(catalog, "Stock", "quantity"),
     { title: "", render: renderActions, className: "actions" },
   ];
+  /** @type {Column<EmptyLotHold>[]} */
+  const holdColumns = [
+    { title: "Lot", render: (row) => `${getItemName(catalog, row.item)} ${row.lot}`, className: "key" },
+    {
+      title: "",
+      render: (row) =>
+        Number(depotSelect.value) === api.session.depot &&
+        hasRole("supervisor") &&
+        createButton("Release", () => openReleaseDialog(context, row)),
+      className: "actions",
+    },
+  ];
+  const holdTable = createTable(holdColumns, "No holds.");
+  const holdPanel = Object.assign(createPanel("On hold without stock", holdTable.element), { hidden: true });
   const balanceTable = createTable(balanceColumns, "The catalog has no items.");
   const lotTable = createTable(lotColumns, "This depot holds no lots.");
 
@@ -76,9 +92,9 @@ export function createStockPage(context) {
   depotField.classList.add("inline");
   const panels = [createPanel("Stock", depotField, balanceTable.element), createPanel("Lots", lotTable.element)];
 
-  const page = createLedgerPage(context, panels, async (read) => {
+  const page = createLedgerPage(context, [...panels, holdPanel], async (read) => {
     const depot = depotSelect.value;
-    /** @type {[{balances: Balance[]}, {lots: Lot[]}, {waybills: Waybill[]}]} */
+    /** @type {[{balances: Balance[]}, {lots: Lot[], empty_lot_holds?: EmptyLotHold[]}, {waybills: Waybill[]}]} */
     const [{ balances }, lotReply, { waybills }] = await Promise.all([
       read("balances", { depot }),
       read("lots", { depot }),
@@ -89,10 +105,13 @@ export function createStockPage(context) {
     incomingWaybills = waybills.filter((row) => row.is_open && row.receiver === Number(depot));
     balanceTable.update(balances);
     lotTable.update(lots);
+    holdTable.update(lotReply.empty_lot_holds ?? []);
+    holdPanel.hidden = !lotReply.empty_lot_holds;
   });
   depotSelect.onchange = () => {
     balanceTable.clear();
     lotTable.clear();
+    holdPanel.hidden = true;
     page.refresh();
   };
   return page.element;

@@ -150,7 +150,9 @@ pub(super) async fn get_lots(
     QueryParameters(filter): QueryParameters<DepotFilter>,
     reading: ReadSnapshot,
 ) -> Result<Response, Problem> {
-    let (head, depot) = (reading.create_reply(Lots { lots: Vec::new() }), filter.resolve_depot(&reading)?);
+    let depot = filter.resolve_depot(&reading)?;
+    let empty_lot_holds = depot.map_or(Vec::new(), |depot| reading.ledger.list_empty_lot_holds(depot));
+    let head = reading.create_reply(Lots { lots: Vec::new(), empty_lot_holds });
     stream_rows(head, "lots", own_rows!(reading.ledger.iter_lots(depot))).await
 }
 

@@ -227,7 +227,6 @@ fn days_without_stock_do_not_lower_the_rate_of_use() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: hold without stock")]
 fn held_lot_is_listed_after_it_has_run_out() {
     let mut depot = Depot::new();
     let receipt =
@@ -239,5 +238,5 @@ fn held_lot_is_listed_after_it_has_run_out() {
     );
     depot.store_blocks();
     let reply = depot.read_path("/v1/lots?depot=2");
-    assert!(reply.to_string().contains("hold_sequence"), "known bug: hold without stock");
+    assert_eq!(reply["empty_lot_holds"], json!([{"item": "amoxicillin", "lot": "A", "hold_sequence": 1}]));
 }

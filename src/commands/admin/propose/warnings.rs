@@ -63,7 +63,7 @@ pub fn collect_warnings(client: &Client, view: &AdminView, operation: &Operation
 }
 
 fn is_lot_held(client: &Client, item: &str, lot: &LotCode) -> anyhow::Result<bool> {
-    let (Lots { lots }, Transfers { transfers }) =
+    let (Lots { lots, .. }, Transfers { transfers }) =
         (client.get_lots(None)?.content, client.get_transfers(None)?.content);
     let mut views = lots.iter().chain(transfers.iter().flat_map(|transfer| &transfer.lots));
     Ok(views.any(|view| view.item == item && view.lot == *lot))
