@@ -12,3 +12,8 @@
 | The column "oil (L)" had the note "500 ml per household". | The note used its own unit. | It uses the column's. |
 
 **Tests:** `tests/console/displayed-values.test.js`, and the tally row in `duplicates.test.js`. Each fails on 0.2.0.
+
+## Offline handovers and holds without stock
+
+A model acting as tester found that **Households** showed 0 kg collected after an offline handover, since it read only the ledger. It now adds the card's pending offline handovers
+(`tests/console/offline.test.js`). A held lot that had run out had no row, and so no **Release** button. `GET /v1/lots` for one depot now lists such holds (`tests/console/holds.test.js`).

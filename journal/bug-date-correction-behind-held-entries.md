@@ -1,6 +1,6 @@
 # Held entries keep the correction of the date off the air
 
-**Found by** a model acting as tester, on four processes. It is open.
+**Found by** a model acting as tester, on four processes.
 
 **How it showed.** Officers mistyped `set-date` during a distribution, or the ledger resumed after an outage of 100 days. Every depot had a pending
 issue, and `admin publish` of the correction was refused at each of them.
@@ -8,15 +8,17 @@ issue, and `admin publish` of the correction was refused at each of them.
 **Cause.** A depot's entries commit in order. Pending entries wait for the right date (rule D4), and the fragments of `set-date` would wait behind
 them. Only a date report overtakes the queue.
 
-None of these options is built; they were judged from the code.
+**Fix.** While its queue is held, a node sends a change of the date with the prefix byte 7, alone and ahead of the queue. Rule version 5 counts such a message as a generated entry, also if
+it is rejected. Counts and withdrawals already skip those, so the numbers by which they name pending entries stay right. The message is an ordinary submission with an id, and
+it resolves by its content, since the ledger applies no message of officers twice.
 
-| Option | Verdict |
+| Rejected | Why |
 |---|---|
-| Let fragments overtake the queue | A count's cut-off and an open stocktake name pending entries by their future numbers, which are corrected only for generated entries. A fragment would shift them, and give a wrong stock. After skipped blocks it would also be taken for the head of the queue. |
-| A kind of fragment that the ledger counts as generated, sent as a date report is | It should be correct, and is the next thing to try. It needs a new entry form, and a result by `id` for an entry that is outside the queue's order. |
+| Let ordinary fragments overtake the queue | They would shift the cut-offs of pending counts, and give a wrong stock. |
+| Let every operation overtake | `move-stock` has movements, which a count would have to order. A change of the date fits in one fragment. |
 | Let the depots' reports move the date back, or by over 92 days | A fault that is common to the clocks would then move the date without any officer. |
 
-**Meanwhile.** A supervisor states the ledger's date at one depot until its queue is empty, and then the true date. On real processes, officers could
-then correct the date in both cases, and every queue drained. That depot's pending entries are judged under the wrong date.
+**What remains.** A ledger under rule version 4 needs the former steps, which `docs/dates.md` keeps. The ledger remembers a depot's last 32 generated entries, so more
+failed corrections than that at one depot would shift its pending counts.
 
-**Test.** `date_is_corrected_while_every_depot_holds_an_entry` is the expected failure.
+**Tests.** `date_is_corrected_while_every_depot_holds_an_entry`, and `only_a_change_of_the_date_overtakes_and_the_ledger_records_the_shift_whatever_its_outcome`.

@@ -34,8 +34,11 @@ key had never voted, and the ledger did not start. That is undone; `crates/clust
 - an image of the file system;
 - a copy from [just before a crash](bug-vote-record-file-systems.md) that is written over the existing file;
 - a copy of both directories from release 0.2.0 or earlier. Those kept no record, so it equals a node at its first start after the upgrade.
-  Taking that for a lost disk would halt every upgrade of more than f nodes at once;
-- an original that was moved aside (`mv`) while the key ran with another record, and is moved back after that record and the data directory are deleted.
+  Taking that for a lost disk would halt every upgrade of more than f nodes at once.
+
+An original that was moved aside (`mv`) and back was trusted too, although the key had voted with another record meanwhile. The first write to another record now raises the number
+in `node.epoch`, and a record of an earlier epoch is a copy (`record_that_was_moved_aside_while_the_key_voted_returns_as_a_copy`). The epoch is in the high bits of the record's
+write counter, so its format is unchanged. Moving the whole directory aside and back remains an image.
 
 | Rejected | Why |
 |---|---|

@@ -19,6 +19,9 @@ The second request must apply and the first must not. Ids on air would not separ
 `first_tried_height` is no evidence, since all depots have the same heights. Refusing a retry that equals another depot's entry
 would refuse the second history, and would miss a first try that is still pending.
 
+The only fix is to refuse every new id without the prefix. That breaks each program that sends an id of its own choice, which the API has always allowed, so it is not done.
+The manual's examples have the prefix.
+
 ## Attempt: comparing a retry with other depots' entries
 
 A prototype answered `unknown` to a request with `first_tried_height` and an unbound id, if another depot had committed an equal entry above that height. On four processes:

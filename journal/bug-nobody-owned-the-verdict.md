@@ -29,4 +29,4 @@ The console's `card-checks.js` and `issued-lots.js` are deleted, and so is most 
 - Letting a clerk withdraw a committed scan would let clerks reverse any issue.
 
 **Cost.** Database version 7, and up to two index lookups for each reply. A scan after a reversal now issues again, as it always did on another device.
-A withdrawal that is not an offline entry, and the mark **Given on paper**, are on the node's disk only. After a lost disk, the scan's own device still shows them.
+A withdrawal that is not an offline entry, and the mark **Given on paper**, are on the node's disk only. [A lost disk](bug-decision-lost-with-disk.md) makes their scans `unknown`.

@@ -15,7 +15,8 @@ nodes every disk counted as lost.
 | Read `upperdir` from `/proc/self/mountinfo` | Needs `/proc`, and the path is not visible inside a container |
 | `FS_IOC_FIEMAP`, which an overlay passes to its upper layer (chosen) | tmpfs has no extents and refuses it. An overlay on the test machine's disk is accepted. |
 
-A disk file system on a RAM device, such as ext4 on zram, still passes.
+A disk file system on a RAM device, such as ext4 on zram, passed that check. The node now follows the device through sysfs, down through mapped and loop devices
+(`block_device_is_in_memory_if_it_or_a_device_below_it_is`, on a directory that imitates sysfs; no zram device was mounted). Btrfs reports no block device, so it still passes on one.
 
 ## A search stopped the node
 

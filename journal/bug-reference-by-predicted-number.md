@@ -20,6 +20,4 @@ Rule version 5 only adds that a withdrawal with an exact number may reverse an o
 
 **Cost.** A backlog pauses at its first withdrawal until the scan has committed and the next review has run, which is at most 5 s and one block.
 
-**Still open.** The undo log keeps about 2,000 entries, so a withdrawal further behind its scan is rejected. The scan then stays booked, although its verdict remains `withdrawn`.
-`withdrawal_reverses_its_scan_after_thousands_of_other_entries` shows it. Two fixes were considered and not built: letting the withdrawal overtake the queue, and replacing the scan in place.
-Both change the entries that a queued count has already been ordered against.
+Two cases in which the scan stayed booked have [their own entry](bug-withdrawn-scan-stayed-booked.md).

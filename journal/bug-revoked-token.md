@@ -19,3 +19,11 @@ own error recovery was tried first: it ends at a key without a value, which lock
 ## Tests
 
 `revoked_token_is_refused_whatever_happens_to_the_reload`, `invalid_configuration_keeps_only_the_tokens_that_it_still_grants`
+
+## A revoked token returned with a backup
+
+The marker of a revocation was only in the data directory, so a lost data directory and a restored `node.toml` made the token valid again. A second marker is now beside the key
+(`revoked_token_does_not_return_with_a_backup_after_a_lost_data_directory`).
+
+If both are lost, the node has the same bytes as one whose token was never revoked, and tokens never go on air. It could only void every token of a restored configuration.
+That would lock out the devices that must resend their offline entries, so the manual asks the supervisor to check the list instead.

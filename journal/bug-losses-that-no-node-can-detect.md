@@ -1,0 +1,35 @@
+# Four losses that no node can detect
+
+**Found by** models acting as testers. For each, two histories give the node the same bytes and frames, and need different actions. These arguments are a model's, and no second reader has checked them.
+
+## A false `absent`
+
+A node waits only if its own votes may be lost. Let depot D be off. In one history D has a later block, which only nodes that have since lost their disks also had. In the other, D is destroyed
+and that block never existed. Every running node has the same state and hears the same in both. The second history must resume on an operator's word, or one destroyed depot would halt the ledger for good.
+So the first resumes on the same word, and forks. A running node that has the block, or a certificate with a lost vote, already [refutes the statement](bug-fork-after-lost-disks.md#later-votes-in-a-certificate).
+
+## Damage to the log's last transaction after a power cut
+
+An invalid last frame is what an ordinary power cut leaves, so the node must start from the transaction before it. Only a second synced write could tell damage from a torn write, and whatever follows
+that write has the same window. What matters is therefore whether anything irreplaceable is confirmed before such a write.
+
+| The transaction has | Second write before anybody learns of it | After the damage |
+|---|---|---|
+| A client's entry | `ledger.db-count` | The node refuses to start, and names the damage |
+| A vote | `node.votes` | The directory counts as an old copy, and the recorded vote binds the node |
+| Only blocks | None | The node fetches them again, and serves no current read until it has caught up |
+
+Syncing the count for blocks too would cost a sync for each, and would turn that repair into a refusal to start. The node now logs that it drops an invalid last transaction.
+
+## A log of release 0.1.0 or 0.2.0 that is cut short
+
+Those releases kept no count outside the log. A log that ends after transaction n has the same bytes whether n + 1 was cut off or never written, and a partial frame is what a power cut leaves.
+`truncated_log_of_release_0_2_0_is_named_as_damage` shows it.
+
+## A deleted `node.offline`
+
+Let the data directory have a waiting scan, and the record be missing. In one history only that file was deleted. In the other, the scan was withdrawn and its household served offline,
+and then both were lost and the data directory restored from a backup. Committing the scan gives a second ration in the second history, so the node must give it up in both.
+It ends as `unknown`, nobody is told to hand it over, and a new scan serves the household.
+
+Binding the database to its inode was considered. A backup that is written over the existing files keeps their inodes, so it would pass for the first history.
