@@ -8,13 +8,14 @@ issue, and `admin publish` of the correction was refused at each of them.
 **Cause.** A depot's entries commit in order. Pending entries wait for the right date (rule D4), and the fragments of `set-date` would wait behind
 them. Only a date report overtakes the queue.
 
-**Fix.** While its queue is held, a node sends a change of the date with the prefix byte 7, alone and ahead of the queue. Rule version 5 counts such a message as a generated entry, also if
+**Fix.** While it doubts the ledger's date and has dated entries pending, a node sends a change of the date with the prefix byte 7, alone and ahead of the queue. Rule version 5 counts such a message as a generated entry, also if
 it is rejected. Counts and withdrawals already skip those, so the numbers by which they name pending entries stay right. The message is an ordinary submission with an id, and
 it resolves by its content, since the ledger applies no message of officers twice.
 
 | Rejected | Why |
 |---|---|
 | Let ordinary fragments overtake the queue | They would shift the cut-offs of pending counts, and give a wrong stock. |
+| Overtake only once a review has held the queue | Built first. A correction that arrived during the stall, or just after it, was queued behind the entries, which the test showed. |
 | Let every operation overtake | `move-stock` has movements, which a count would have to order. A change of the date fits in one fragment. |
 | Let the depots' reports move the date back, or by over 92 days | A fault that is common to the clocks would then move the date without any officer. |
 

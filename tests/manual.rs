@@ -264,7 +264,10 @@ fn deployment_guide_leads_to_the_monthly_reports() {
     assert!(output.contains("931.5 kg"), "{output}");
     assert_eq!(get_stock(&client, 0, "rice"), RICE_STOCK);
     let entries: Value = client.read("/v1/entries", &[("card", "sv-0412-00731".into())]).unwrap();
-    assert_eq!([&entries["entries"][0]["entry"]["kind"], &entries["entries"][1]["id"]], ["late_issue", "@0-till-2/0041"]);
+    assert_eq!(
+        [&entries["entries"][0]["entry"]["kind"], &entries["entries"][1]["id"]],
+        ["late_issue", "@0-till-2/0041"]
+    );
     let waybill = client.read::<Value>("/v1/waybills", &[]).unwrap()["waybills"][0].take();
     assert_eq!([&waybill["receiver_name"], &waybill["reference"]], ["Lakeside", "TRK-12"]);
 

@@ -213,13 +213,16 @@ impl Replica {
             return self.prepare_offline_entry(context, draft);
         }
         let content = ledger.resolve_request(&draft.request)?;
-        // Held entries may wait for this very correction of the date.
-        if let Some(entry) = self.calendar.is_queue_held().then(|| ledger.create_overtaking_entry(&content)).flatten() {
+        // The pending entries may wait for this very correction of the date, also if no review has held them yet.
+        if let Some(entry) = ledger.create_overtaking_entry(&content)
+            && !self.calendar.accepts_date(&view.ledger, clock)
+        {
             let submissions = self.queue.list_queued_submissions(context.store).map_err(AdmissionError::Store)?;
-            return match submissions.iter().any(|submission| submission.entry.is_overtaking()) {
-                true => Err(Refusal::MessagePending.into()),
-                false => Ok(entry),
-            };
+            if submissions.iter().any(|submission| submission.entry.is_overtaking()) {
+                return Err(Refusal::MessagePending.into());
+            } else if submissions.iter().any(|submission| submission.entry.is_dated()) {
+                return Ok(entry);
+            }
         }
         messages::check_message(context, &self.queue, &content)?;
         self.check_resend_complete(view, &draft.request)?;

@@ -86,11 +86,6 @@ impl Calendar {
         (Review { hold, reviewed_dates, local_date: possible_dates.and(own_date) }, report)
     }
 
-    /// Returns whether the last review has held an entry while the ledger runs.
-    pub(crate) fn is_queue_held(&self) -> bool {
-        self.is_queue_held
-    }
-
     /// Returns the ledger's date or `own_date`, or the next day if other depots may be about to pass midnight.
     fn get_max_date(&self, ledger: &Ledger, own_date: Date, clock: HostClock) -> Date {
         let later_date = self.get_shifted_date(ledger, clock, MAX_CLOCK_SKEW_US);
