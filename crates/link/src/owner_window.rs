@@ -35,6 +35,11 @@ pub fn is_beacon_slot(slot: u32, need: BeaconNeed, demand: Demand) -> bool {
     slot.is_multiple_of(if demand == Demand::Urgent { 2 * interval } else { interval })
 }
 
-pub fn is_grant_slot(slot: u32, demand: Demand) -> bool {
-    slot % if demand == Demand::Urgent { 10 } else { 4 } == 1
+pub fn is_grant_slot(slot: u32, demand: Demand, is_grant_urgent: bool) -> bool {
+    let interval = match demand {
+        _ if is_grant_urgent => 2,
+        Demand::Urgent => 10,
+        _ => 4,
+    };
+    slot % interval == 1
 }

@@ -123,6 +123,25 @@ fn crashed_and_wiped_nodes_catch_up_in_time_behind_large_blocks() {
     }
 }
 
+/// Its clerks must learn at once that their entries would not commit in time.
+#[test]
+fn depot_that_is_cut_off_refuses_entries_until_it_has_nearly_caught_up() {
+    const RETURN_S: i64 = 150;
+    let faults = vec![create_fault(FaultKind::Partition, &[7], 60, RETURN_S)];
+    let mut scenario = Scenario { node_count: 13, duration_us: 260 * SECOND_US, ..create_scenario(faults) };
+    let load = LoadPhase { from_s: 40, until_s: 200, rate_per_s: 5.0 };
+    scenario.workload = generate_workload(&scenario, &[load], Skew::Lognormal, &mut ChaCha8Rng::seed_from_u64(1));
+    scenario.workload.retain(|row| row.depot != 7);
+    scenario.workload.iter_mut().filter(|row| row.time_us > 105 * SECOND_US).step_by(20).for_each(|row| row.depot = 7);
+    let record = play_scenario(&scenario, 1);
+    let entries = Vec::from_iter(scenario.workload.iter().zip(&record.entries).filter(|(row, _)| row.depot == 7));
+    assert!(entries[0].0.time_us < 110 * SECOND_US);
+    for (_, entry) in entries {
+        let (accepted_us, commit_us) = entry.accepted_us.zip(entry.commit_us).expect("every row commits");
+        assert!(accepted_us > RETURN_S * SECOND_US && to_seconds(commit_us - accepted_us) <= DEADLINE_S, "{entry:?}");
+    }
+}
+
 /// Each poll needs all but one of the running nodes, and no relay can replace a lost vote.
 #[test]
 fn entries_meet_the_deadline_under_common_loss_with_49_nodes_down() {

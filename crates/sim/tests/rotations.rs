@@ -237,8 +237,7 @@ fn laggard_refuses_entries_while_a_rotation_hides_the_plans() {
 
 /// See `journal/catch-up.md`.
 #[test]
-#[should_panic(expected = "known bug: rotations slow the catch-up")]
 fn two_rotations_delay_a_catch_up_by_less_than_20_s() {
     let [plain_s, rotated_s] = [0, 2].map(|count| record_return_states(count).iter().map(Vec::len).max().unwrap());
-    assert!(rotated_s < plain_s + 20, "known bug: rotations slow the catch-up: {rotated_s} s against {plain_s} s");
+    assert!(rotated_s < plain_s + 20, "{rotated_s} s against {plain_s} s");
 }

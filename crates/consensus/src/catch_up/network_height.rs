@@ -6,12 +6,12 @@ use slotledger_link::LocalTime;
 use crate::peers::Peers;
 use crate::wire::Position;
 
-/// A plan's height counts as the network's for this long, since one signature does not prove it.
+/// A plan's height counts as the network's for this long after the plan, since one signature does not prove it.
 const PLAN_HEIGHT_TIMEOUT_US: i64 = 6_000_000;
 
 pub struct NetworkHeight {
     confirmed_height: u64,
-    /// The height in the latest plan, and when that arrived.
+    /// The height in the latest plan, and when that plan ends.
     plan_height: (u64, LocalTime),
     current_time: LocalTime,
     /// When a quorum last certified a proposal on this node's own blocks.
@@ -59,8 +59,8 @@ impl NetworkHeight {
         self.current_time = now;
     }
 
-    pub fn record_plan(&mut self, height: u64, now: LocalTime) {
-        self.plan_height = (height, now);
+    pub fn record_plan(&mut self, height: u64, end: LocalTime) {
+        self.plan_height = (height, end);
     }
 
     /// Drops the claims above `own_height`. An insider can forge reports in the names of others, whose own later

@@ -47,6 +47,12 @@ pub fn build_segment(chain: &Chain, base_height: u64, block_count: u8) -> Option
     Some(Segment::Chain { base_height, blocks, tip })
 }
 
+/// Returns the certificate of the block after `base_height`, if `chain` has committed that block (rule S13).
+pub(crate) fn build_certificate_segment(chain: &Chain, base_height: u64) -> Option<Segment> {
+    let Certificate { round, aggregate, child_hash } = chain.get_block(base_height.checked_add(1)?)?.certificate;
+    Some(Segment::Certificate { base_height, round, child_hash, votes: Votes(aggregate) })
+}
+
 /// The valid blocks at the start of a segment that are new to a node.
 #[derive(Default)]
 pub struct VerifiedSegment {
@@ -56,6 +62,25 @@ pub struct VerifiedSegment {
     pub tip: Option<AttestedBlock>,
     /// The first block that this node cannot execute, or whose certificate does not match the result.
     pub mismatch: Option<Mismatch>,
+}
+
+fn is_certified(candidate: &Candidate, certificate: &Certificate, scheme: &Scheme) -> bool {
+    let Candidate { parent, block, ledger, .. } = candidate;
+    let (block_hash, state_root) = (candidate.hash(), ledger.state_root());
+    certificate.verify(scheme, parent.committee(), &parent.chain_id(), block.height, &block_hash, &state_root).is_ok()
+}
+
+/// Returns the commit of `tip`, if `segment` is its valid certificate. Another block may have replaced the tip, so a
+/// failure is no mismatch.
+pub(crate) fn verify_certificate_segment(
+    segment: &Segment,
+    tip: Option<Arc<Candidate>>,
+    scheme: &Scheme,
+) -> VerifiedSegment {
+    let &Segment::Certificate { round, child_hash, votes, .. } = segment else { return VerifiedSegment::default() };
+    let certificate = Certificate { round, aggregate: votes.0, child_hash };
+    let commit = tip.filter(|tip| is_certified(tip, &certificate, scheme)).map(|tip| (tip, certificate));
+    VerifiedSegment { commits: Vec::from_iter(commit), ..VerifiedSegment::default() }
 }
 
 /// Executes the blocks of `segment` that follow `ledger`, and verifies their proofs.
@@ -72,13 +97,8 @@ pub fn verify_segment(segment: &Segment, mut ledger: Ledger, model: &RowModel, s
             let Some(block) = decode_block(rows, height) else { return verified };
             let certificate = Certificate { round: *round, aggregate: votes.0, child_hash: *child_hash };
             let result = Candidate::execute(&ledger, block.clone()).ok();
-            let is_certified = |candidate: &&Arc<Candidate>| {
-                let (block_hash, state_root) = (candidate.hash(), candidate.ledger.state_root());
-                certificate
-                    .verify(scheme, ledger.committee(), &ledger.chain_id(), height, &block_hash, &state_root)
-                    .is_ok()
-            };
-            let Some(candidate) = result.as_ref().filter(is_certified) else {
+            let Some(candidate) = result.as_ref().filter(|candidate| is_certified(candidate, &certificate, scheme))
+            else {
                 let hash_prefix = result.map(|candidate| get_hash_prefix(&candidate.hash()));
                 let mismatch = Mismatch { height, content_hash: compute_content_hash(&block), hash_prefix };
                 return VerifiedSegment { mismatch: Some(mismatch), ..verified };

@@ -11,15 +11,26 @@ const MAX_WAITING_SEGMENT_COUNT: usize = 1024;
 const MAX_WAITING_BYTES: usize = 2 << 20;
 /// Owners are too slow for a node that lags further.
 const MAX_OWNER_LAG_BLOCKS: u64 = 16;
+/// Beside a leader, owners serve no larger blocks. A laggard's frame brings it at most 18 symbols of about 70 bytes.
+pub const MAX_OWNER_BLOCK_BYTES: usize = 4000;
 /// Owners serve for this long after a laggard's frame.
 const OWNER_SERVICE_SLOTS: Slot = 60;
 /// Owners serve each block for this long, in which about eight symbols arrive even if a third of the owners are silent.
 const SLOTS_PER_BLOCK: Slot = 18;
 
+struct WaitingSegment {
+    /// The committed heights at which it is of use.
+    heights: RangeInclusive<u64>,
+    /// The encoded segment, whose size is bounded.
+    bytes: Vec<u8>,
+    /// Whether it may still be verified on top of the tip, before that has committed.
+    may_follow_tip: bool,
+}
+
 #[derive(Default)]
 pub struct SegmentQueue {
-    /// Each segment, newest first, with the tip heights at which it is of use. Encoded, its size is bounded.
-    waiting: VecDeque<(RangeInclusive<u64>, Vec<u8>)>,
+    /// The newest first.
+    waiting: VecDeque<WaitingSegment>,
     waiting_bytes: usize,
     is_verifying: bool,
     /// The slot and the height of the report that owners serve.
@@ -29,28 +40,44 @@ pub struct SegmentQueue {
 impl SegmentQueue {
     /// Keeps `segment` until the node reaches it. One transfer thus serves every laggard, whatever each has missed of it.
     pub fn add_segment(&mut self, segment: Segment) {
-        let Segment::Chain { base_height, ref blocks, .. } = segment else { return };
+        let (heights, may_follow_tip) = match segment {
+            Segment::Chain { base_height, ref blocks, .. } => {
+                (base_height..=base_height.saturating_add(blocks.len() as u64), true)
+            }
+            Segment::Certificate { base_height, .. } => (base_height..=base_height, false),
+            Segment::Checkpoint(_) => return,
+        };
         let bytes = encode(&segment);
         self.waiting_bytes += bytes.len();
-        self.waiting.push_front((base_height..=base_height.saturating_add(blocks.len() as u64 + 1), bytes));
+        self.waiting.push_front(WaitingSegment { heights, bytes, may_follow_tip });
         while self.waiting.len() > MAX_WAITING_SEGMENT_COUNT || self.waiting_bytes > MAX_WAITING_BYTES {
             self.remove_segment(self.waiting.len() - 1);
         }
     }
 
-    fn remove_segment(&mut self, index: usize) -> Option<(RangeInclusive<u64>, Vec<u8>)> {
-        self.waiting.remove(index).inspect(|(_, bytes)| self.waiting_bytes -= bytes.len())
+    fn remove_segment(&mut self, index: usize) -> Option<WaitingSegment> {
+        self.waiting.remove(index).inspect(|segment| self.waiting_bytes -= segment.bytes.len())
     }
 
-    /// Returns a segment that starts at or below `height`, that of the tip, and may still be of use. One is verified at a time.
-    pub fn start_verification(&mut self, height: u64) -> Option<Segment> {
+    /// Returns a segment that is of use at the committed `height`, or else one that starts at `tip_height`. The latter
+    /// stays in the queue, since none of its blocks can commit before the tip. One is verified at a time.
+    pub fn start_verification(&mut self, height: u64, tip_height: u64) -> Option<Segment> {
         while !self.is_verifying {
-            let index = self.waiting.iter().position(|(heights, _)| *heights.start() <= height)?;
-            let (heights, bytes) = self.remove_segment(index)?;
-            if heights.contains(&height) {
-                let segment = decode(&bytes).ok()?;
+            let segment = match self.waiting.iter().position(|segment| *segment.heights.start() <= height) {
+                Some(index) => (self.remove_segment(index).filter(|segment| segment.heights.contains(&height)))
+                    .and_then(|segment| decode(&segment.bytes).ok()),
+                None => {
+                    let follows_tip = |segment: &&mut WaitingSegment| {
+                        segment.may_follow_tip && *segment.heights.start() == tip_height
+                    };
+                    let segment = self.waiting.iter_mut().find(follows_tip)?;
+                    segment.may_follow_tip = false;
+                    decode(&segment.bytes).ok()
+                }
+            };
+            if segment.is_some() {
                 self.is_verifying = true;
-                return Some(segment);
+                return segment;
             }
         }
         None
@@ -98,13 +125,23 @@ mod tests {
     fn overheard_segments_wait_for_a_missing_one() {
         let mut queue = SegmentQueue::default();
         (1..400).for_each(|index| queue.add_segment(create_segment(10 * index, 100)));
-        assert_eq!(queue.start_verification(0), None);
+        assert_eq!(queue.start_verification(0, 0), None);
         // The node has reached the later heights in another way.
         for index in (1..200).chain(300..400) {
-            assert_eq!(queue.start_verification(10 * index), Some(create_segment(10 * index, 100)));
+            assert_eq!(queue.start_verification(10 * index, 10 * index), Some(create_segment(10 * index, 100)));
             queue.finish_verification();
         }
-        assert_eq!((queue.start_verification(5000), queue.waiting_bytes), (None, 0));
+        assert_eq!((queue.start_verification(5000, 5000), queue.waiting_bytes), (None, 0));
+    }
+
+    #[test]
+    fn segment_after_the_tip_is_kept_until_the_tip_commits() {
+        let mut queue = SegmentQueue::default();
+        queue.add_segment(create_segment(8, 100));
+        for (height, is_expected) in [(7, true), (7, false), (8, true), (8, false)] {
+            assert_eq!(queue.start_verification(height, 8).is_some(), is_expected, "height {height}");
+            queue.finish_verification();
+        }
     }
 
     #[test]
@@ -112,7 +149,7 @@ mod tests {
         for row_bytes in [0, 2000] {
             let mut queue = SegmentQueue::default();
             (0..2000).for_each(|index| queue.add_segment(create_segment(u64::MAX - index, row_bytes)));
-            let total_bytes: usize = queue.waiting.iter().map(|(_, bytes)| bytes.len()).sum();
+            let total_bytes: usize = queue.waiting.iter().map(|segment| segment.bytes.len()).sum();
             assert!(queue.waiting.len() <= MAX_WAITING_SEGMENT_COUNT && total_bytes <= MAX_WAITING_BYTES);
         }
     }

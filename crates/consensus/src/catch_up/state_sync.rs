@@ -6,7 +6,7 @@ use slotledger_core_api::DownloadStatus;
 use slotledger_link::LocalTime;
 use slotledger_state_sync::{Downloader, SEGMENT_BYTES, SegmentId, choose_checkpoint, get_segment};
 
-use super::segment::build_segment;
+use super::segment::{build_certificate_segment, build_segment};
 use crate::chain::Chain;
 use crate::wire::{CheckpointSegment, Position, Segment, encode};
 
@@ -23,6 +23,7 @@ pub fn route_position(chain: &Chain, position: Position) -> Position {
 /// Returns the segment at `position`. `block_count` applies only to a position in the chain.
 pub fn build_served_segment(chain: &Chain, position: Position, block_count: u8) -> Option<Segment> {
     let (height, index) = match position {
+        Position::Chain(base_height) if block_count == 0 => return build_certificate_segment(chain, base_height),
         Position::Chain(base_height) => return build_segment(chain, base_height, block_count),
         Position::Checkpoint(height, index) => (height, index),
     };

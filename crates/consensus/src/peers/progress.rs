@@ -104,6 +104,11 @@ impl PeerProgress {
         self.first_lag
     }
 
+    /// While it lags, returns its position in that report.
+    pub fn get_first_position(&self) -> Option<Position> {
+        self.first_lag.map(|(height, lag_blocks)| Position::Chain(height - lag_blocks))
+    }
+
     /// While it lags, returns the time from which it has probably received the channel, and the committed height then.
     pub fn listening_start(&self) -> (GridTime, u64) {
         self.listening_start

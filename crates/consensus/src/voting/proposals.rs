@@ -150,6 +150,11 @@ impl Proposals {
         })
     }
 
+    /// Returns the size of the largest proposal among the latest ballots.
+    pub fn get_max_proposal_bytes(&self) -> usize {
+        self.ballots.iter().map(|open| open.ballot.proposal_bytes).max().unwrap_or(0)
+    }
+
     /// Returns the newest certificate with its proposal's identifier.
     pub fn get_latest_certificate(&self) -> Option<(ObjectId, Aggregate)> {
         self.ballots.iter().find_map(|open| Some((open.ballot.id, open.certificate?)))

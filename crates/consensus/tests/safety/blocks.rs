@@ -96,8 +96,13 @@ fn an_offer_that_came_without_its_plan_counts_when_it_is_repeated() {
     script.send_plan(Plan::default(), LEADER);
     script.send_object(ObjectKind::Segment, &offer);
     assert_eq!(script.get_ledger().height(), 1);
-    let serve =
-        Section::Serve { position: Position::Checkpoint(1, 0), block_count: 1, senders: vec![LEADER], symbol_count: 4 };
+    let serve = Section::Serve {
+        position: Position::Checkpoint(1, 0),
+        block_count: 1,
+        symbol_bytes: 86,
+        senders: vec![LEADER],
+        symbol_count: 4,
+    };
     script.send_plan(Plan { sections: vec![serve], ..Plan::default() }, LEADER);
     script.send_object(ObjectKind::Segment, &offer);
     assert_eq!(script.get_ledger().height(), 2);

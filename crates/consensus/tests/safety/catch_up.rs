@@ -1,13 +1,16 @@
-//! A laggard uses what it overhears, and the leader serves it nothing else twice (rule S10).
+//! A laggard uses what it overhears, and the leader serves it nothing else twice (rules S10, S11 and S13).
 
 use std::ops::Range;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use slotledger_consensus::leader::HonestPolicy;
+use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::compute_commitment;
 use slotledger_consensus::wire::*;
 use slotledger_core_api::Core;
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::get_chained_finalize_message;
+use slotledger_ledger::{EncodedEntry, get_chained_finalize_message};
 
 use crate::harness::{Host, LEADER, PEERS, Script, TARGET, create_issue};
 
@@ -16,9 +19,19 @@ const HISTORY_HEIGHT: u64 = 200;
 
 /// Returns a target that leads, with the blocks up to [`HISTORY_HEIGHT`] and an uncommitted one.
 fn create_history() -> Script {
+    create_history_with((2..=HISTORY_HEIGHT).map(|card| vec![create_issue(card)]))
+}
+
+/// Like [`create_history`], with ten blocks of about 15,000 coded bytes.
+fn create_large_history() -> Script {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    create_history_with((0..10).map(|_| Vec::from_iter((0..2500).map(|_| create_issue(rng.random_range(0..1 << 48))))))
+}
+
+fn create_history_with(batches: impl Iterator<Item = Vec<EncodedEntry>>) -> Script {
     let mut script = Script::new();
-    for card in 2..=HISTORY_HEIGHT {
-        script.commit_block(&Script::execute_batch(&script.get_ledger(), LEADER, vec![create_issue(card)]));
+    for entries in batches {
+        script.commit_block(&Script::execute_batch(&script.get_ledger(), LEADER, entries));
     }
     // The node's block store has only what was on disk at its start.
     script.host.restart_node();
@@ -48,7 +61,7 @@ fn wait_for_segments(script: &mut Script, height: u64) -> Vec<(Range<u64>, u16)>
             }
             _ => None,
         }));
-        if segments.iter().any(|(heights, _)| heights.contains(&height)) {
+        if segments.iter().any(|(heights, _)| heights.start == height || heights.contains(&height)) {
             return segments;
         }
     }
@@ -79,6 +92,45 @@ fn a_failed_segment_gets_a_few_more_symbols_and_then_all() {
     assert_eq!([&second[0].0, &third[0].0], [&heights; 2]);
     assert!(3 * second[0].1 < symbol_count && third[0].1 >= symbol_count, "{first:?}, {second:?}, {third:?}");
     assert!(second[1].0.start >= first.last().unwrap().0.end, "the transfer continues after the repair");
+}
+
+#[test]
+fn a_large_block_is_served_in_slices_after_the_certificate_of_the_tip() {
+    let mut script = create_large_history();
+    let segments = wait_for_segments(&mut script, 2);
+    assert_eq!([&segments[0].0, &segments[1].0], [&(2..2), &(3..4)]);
+    // The laggard has committed its tip, and cannot decode the next block from the first slice.
+    let slices = [(); 2].map(|()| wait_for_segments(&mut script, 3)).concat();
+    assert!(slices[0].0 == (3..4) && slices.iter().any(|(heights, _)| *heights == (4..5)), "{slices:?}");
+    for height in 4..7 {
+        wait_for_segments(&mut script, height);
+        let windows = script.host.node.schedule().unwrap().windows.iter();
+        let slots = Vec::from_iter(windows.filter(|it| matches!(it.duty, Duty::Serve(..))).map(|it| it.start.slot()));
+        assert!(slots[slots.len() - 1] - slots[0] <= 42, "height {height}: {slots:?}");
+    }
+}
+
+#[test]
+fn a_laggard_without_the_tip_gets_its_block_after_the_certificate() {
+    let mut script = create_large_history();
+    let first_heights = [(); 2].map(|()| wait_for_segments(&mut script, 2)[0].0.clone());
+    assert_eq!(first_heights, [2..2, 2..3]);
+}
+
+#[test]
+fn only_its_own_certificate_commits_the_tip() {
+    let mut script = Script::new();
+    let [tip, sibling] = Script::create_siblings(&script.get_ledger());
+    script.serve_tip(&tip, script.attest_block(&tip, Origin::Notarize(1)).0);
+    let [message, other_message] = [&tip, &sibling].map(|candidate| Script::get_commit_message(candidate));
+    let invalid_votes =
+        script.list_invalid_votes(&message).into_iter().chain([script.sign_aggregate(&PEERS, &other_message)]);
+    for (votes, expected_height) in
+        invalid_votes.map(|votes| (votes, 1)).chain([(script.sign_aggregate(&PEERS, &message), 2)])
+    {
+        script.send_segment(&Segment::Certificate { base_height: 1, round: 1, child_hash: None, votes: Votes(votes) });
+        assert_eq!(script.get_ledger().height(), expected_height);
+    }
 }
 
 /// No later proposal repeats the certificate of a block without a child.

@@ -2,8 +2,8 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use slotledger_crypto::NodeIndex;
-use slotledger_link::{Demand, ForeignCause};
+use slotledger_crypto::{NodeIndex, NodeSet};
+use slotledger_link::{AbsentNodes, Demand, ForeignCause};
 use slotledger_medium::Topology;
 
 use crate::list_seeds;
@@ -152,6 +152,27 @@ fn a_third_of_the_valley_rejoins_after_missing_rotations_and_a_new_depot() {
         network.run_for(SECOND_US);
         assert!((0..150).all(|index| network.get_node(index).link.ring_size() == 151));
     }
+}
+
+/// A request would need the member's own slot, which comes once in 15 s.
+#[test]
+fn silent_members_get_the_key_of_a_rotation_without_a_request() {
+    let returning_nodes = NodeSet::from_iter(0..16);
+    let [unrequested_s, requested_s] = [returning_nodes, NodeSet::new()].map(|silent| {
+        let mut network = start_network(150, 1);
+        returning_nodes.iter().for_each(|index| network.get_node_mut(index).is_paused = true);
+        network.history.rotate_key();
+        for index in 16..150 {
+            network.commit_history(index);
+            network.get_node_mut(index).link.set_absent_nodes(AbsentNodes { silent, ..AbsentNodes::default() });
+        }
+        network.run_for(30 * SECOND_US);
+        returning_nodes.iter().for_each(|index| network.get_node_mut(index).is_paused = false);
+        // A node commits the rotation as soon as it can read an owner that has it.
+        let wait_for_commit = |index| network.measure_time_s(90, |network| network.get_node(index).height == 1);
+        returning_nodes.iter().map(wait_for_commit).sum::<f64>()
+    });
+    assert!(unrequested_s < 0.7 * requested_s, "{unrequested_s} s against {requested_s} s");
 }
 
 #[test]

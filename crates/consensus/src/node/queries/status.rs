@@ -4,6 +4,7 @@ use slotledger_core_api::{LocalFault, State, Status, StepKind, SubmitError};
 use slotledger_crypto::NodeSet;
 use slotledger_link::{GridTime, LocalTime};
 
+use crate::leader::NEAR_LAG_BLOCKS;
 use crate::node::state::Node;
 use crate::peers::{Peer, WEAK_LINK_QUALITY};
 use crate::timing::{SLOT_US, Slot};
@@ -82,7 +83,7 @@ impl Node {
         })
     }
 
-    /// Refuses entries that could not go on air for an unknown time. A node that has missed a few blocks refuses none.
+    /// Refuses entries that could not go on air for an unknown time (rule R8). A node that has missed a few blocks refuses none.
     pub(in crate::node) fn check_admission(&self) -> Result<(), SubmitError> {
         match self.get_state(self.now) {
             _ if !self.mempool.is_recovered() => Err(SubmitError::NotRecovered),
@@ -90,6 +91,8 @@ impl Node {
             State::Synchronizing | State::CatchingUp | State::NotAMember | State::Joining => {
                 Err(SubmitError::OutOfSync)
             }
+            // In a short stall, lost frames can hide a few members of a bare quorum.
+            State::NoQuorum if self.is_stall_long(self.now) && !self.has_paused(self.now) => Err(SubmitError::NoQuorum),
             _ => Ok(()),
         }
     }
@@ -97,6 +100,11 @@ impl Node {
     /// Returns whether the next certificate is overdue.
     pub(in crate::node) fn is_stalled(&self, now: LocalTime) -> bool {
         self.count_stall_slots(now) > 0
+    }
+
+    /// Returns whether this node has verified no certificate for three leases, which is nearly the deadline.
+    fn is_stall_long(&self, now: LocalTime) -> bool {
+        self.count_uncertified_slots(now) > (3 * self.timing.get_max_lease_slots()).into()
     }
 
     /// Returns for how long the ledger has been stalled, which is negative while it runs.
@@ -112,8 +120,9 @@ impl Node {
     }
 
     fn get_state(&self, now: LocalTime) -> State {
-        let (quorum_age_slots, is_stalled) = (self.count_uncertified_slots(now), self.is_stalled(now));
-        let is_long_behind = quorum_age_slots > (3 * self.timing.get_max_lease_slots()).into();
+        let is_stalled = self.is_stalled(now);
+        let is_far_behind = self.network_height.estimate_height(now) > self.chain.height() + NEAR_LAG_BLOCKS;
+        let is_long_behind = self.is_stall_long(now) || is_stalled && is_far_behind;
         let has_leader = self.link.to_grid(now).and_then(|time| self.grid.leadership.get_tenure_at(time)).is_some();
         let is_listed = self.signer.is_member_of(self.chain.ledger().committee());
         // After a rotation that it lacks, a laggard can read no plan for a while.

@@ -119,7 +119,7 @@ impl Script {
         encoder.id()
     }
 
-    fn send_segment(&mut self, segment: &Segment) {
+    pub fn send_segment(&mut self, segment: &Segment) {
         // A node ignores segments while it has the ballot of the current plan.
         if self.host.node.ballot().is_some() {
             self.send_plan(Plan::default(), LEADER);
