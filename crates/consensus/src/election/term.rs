@@ -52,7 +52,7 @@ impl Term {
         }
     }
 
-    /// Starts or shortens the notice for a complaint in `slot`. The latest block lengthens a round by `extension_slots`.
+    /// Starts or shortens the notice for a complaint in `slot`. The block in progress lengthens it by `extension_slots`.
     /// Unless this node `is_censorship_observer`, the term lasts `min_term_slots`.
     pub fn start_notice(
         &mut self,
@@ -68,7 +68,7 @@ impl Term {
                 // A standby inherits the backlog of the leader before it, which looks like starvation.
                 true if is_recall(&self.tenure) => (self.tenure.start + timing.get_short_term_slots(), pace.to_slots()),
                 true => (0, pace.to_slots()),
-                false => (self.tenure.start + min_term_slots, pace.get_notice_slots() + extension_slots / 2),
+                false => (self.tenure.start + min_term_slots, pace.get_notice_slots() + extension_slots),
             };
             let end = (slot + notice_slots).max(min_end).next_multiple_of(PERIOD_SLOTS);
             self.has_starved_depots |= is_censorship_observer;

@@ -11,6 +11,7 @@ use slotledger_link::LocalTime;
 use super::jobs::Computed;
 use super::state::Node;
 use crate::active_plan::ActivePlan;
+use crate::timing::SLOT_US;
 
 impl Core for Node {
     fn handle_frame(&mut self, now_us: i64, frame_start_us: i64, payload: &[u8]) {
@@ -47,7 +48,10 @@ impl Core for Node {
             }
             let model = self.chain.load_model(self.chain.height() + 1);
             if !entry.is_overtaking() {
-                self.mempool.check_room(&entry, self.chain.ledger(), self.get_latest_ledger(), &model, self.now)?;
+                let is_loaded = self.grid.leadership.is_loaded(self.get_slot());
+                let max_age_us = is_loaded.then(|| i64::from(self.timing.get_max_queue_slots()) * SLOT_US);
+                let (committed, latest) = (self.chain.ledger(), self.get_latest_ledger());
+                self.mempool.check_room(&entry, committed, latest, &model, max_age_us, self.now)?;
             }
         }
         let write_id = self.outbox.request_write(Write::Pending(ticket, entry.clone()));

@@ -26,5 +26,6 @@ pub use link_quality::{DEAD_LINK_QUALITY, LinkQuality, OUTAGE_ODDS, WEAK_LINK_QU
 pub use neighbor_lists::{NeighborLists, create_neighbor_list};
 pub use progress::{MAX_NEAR_LAG_BLOCKS, PeerProgress};
 pub use reputation::Reputation;
+pub use rounds::MIN_LARGE_BLOCK_BYTES;
 pub use rounds::Rounds;
 pub use table::{Peer, Peers};
