@@ -28,6 +28,8 @@ pub struct Messages {
     pub notices: Vec<LineMessage>,
     /// The line and the index of each cell that is not read although its column is.
     pub(crate) unread_cells: BTreeSet<(u64, usize)>,
+    /// The lines of the rows that are read as entries, but may be subtotals.
+    pub(crate) possible_total_lines: BTreeSet<u64>,
 }
 
 /// A file cannot be read as a table.

@@ -332,6 +332,58 @@ fn a_second_sheet_that_breaks_the_rule_and_repeats_every_row_is_not_skipped() {
 }
 
 #[test]
+fn a_redated_sheet_with_a_corrected_figure_is_not_booked_beside_the_original() {
+    let create_file = |date, quantity| {
+        let goods = [("rice", 50), ("diesel", 7), ("kerosene", 9), ("beans", quantity)];
+        let rows = goods.map(|(item, quantity)| format!("{date},receive,{item},{quantity}\n"));
+        format!("date,kind,item,qty\n{}", rows.concat())
+    };
+    let mut node = Node::new();
+    node.import_file(&create_file("2027-02-08", 10), "--source-by date").unwrap();
+    node.assert_asked(&create_file("2027-02-07", 100), "", "matching_rows", "may be entry 0");
+    node.import_file(&create_file("2027-02-07", 100), "--matching-rows skip --changed-rows reverse").unwrap();
+    assert_eq!(["rice", "beans"].map(|item| node.get_change(item)), [50, 100]);
+}
+
+#[test]
+fn the_only_figure_of_a_stocktake_sheet_is_not_moved_without_a_question() {
+    let mut node = Node::new().without_source_rule();
+    node.type_entry(json!({"kind": "receive", "item": "rice", "quantity": 1}));
+    let create_file = |[diesel, kerosene]: [&str; 2]| {
+        format!("date,item,counted,after_sequence\n2027-02-10,diesel,{diesel},0\n2027-02-10,kerosene,{kerosene},0\n")
+    };
+    let source = node.import_file(&create_file(["7000", ""]), &format!("{BOOKED} --source-by id")).unwrap().source;
+    let file = create_file(["", "7000"]);
+    node.assert_asked(&file, BOOKED, "source", "a new sheet, or a version");
+    node.import_file(&file, &format!("{BOOKED} --source {source} --changed-rows reverse")).unwrap();
+    assert_eq!(["diesel", "kerosene"].map(|item| node.get_change(item)), [0, -13_000]);
+}
+
+#[test]
+fn an_omitted_row_that_returns_with_several_corrections_is_not_booked_again() {
+    let file = "date,kind,item,qty\n2027-02-08,receive,rice,50\n";
+    let mut node = Node::new();
+    node.import_file(&format!("{file}2027-02-08,receive,diesel,7\n"), "--source-by columns").unwrap();
+    node.import_file(file, "--changed-rows skip").unwrap();
+    let corrected_file = format!("{file}2027-02-09,receive,kerosene,70\n");
+    node.assert_asked(&corrected_file, "", "changed_rows", "line 3");
+    node.clone().assert_booked(&corrected_file, "--changed-rows book", &["receive kerosene 70"]);
+    node.import_file(&corrected_file, "--changed-rows reverse").unwrap();
+    assert_eq!(["diesel", "kerosene"].map(|item| node.get_change(item)), [0, 70]);
+}
+
+#[test]
+fn a_subtotal_with_an_id_and_a_date_stops_only_the_import_that_would_book_it() {
+    let rows = [120, 80, 200, 45, 310, 755, 300].into_iter().enumerate();
+    let rows =
+        String::from_iter(rows.map(|(index, quantity)| format!("G{index},2027-02-09,receive,diesel,{quantity}\n")));
+    let (mut node, file) = (Node::new(), format!("id,date,kind,item,qty\n{rows}"));
+    node.assert_refused(&file, "", "sums other rows");
+    node.import_file(&file, "--sections").unwrap();
+    node.assert_booked(&format!("{file}G7,2027-02-09,receive,diesel,1\n"), "", &["receive diesel 1"]);
+}
+
+#[test]
 fn a_correction_that_keeps_no_id_of_a_file_of_an_early_release_is_asked_about() {
     let mut node = Node::new();
     node.type_entry_with_id("G-1", None, json!({"kind": "receive", "item": "rice", "quantity": 500}));

@@ -44,7 +44,8 @@ pub fn parse_file(bytes: &[u8], options: &ImportOptions) -> Result<ParsedFile, I
         Layout::Register => (Content::Register(parse_register(&table, &mut messages)), FileIdentity::default()),
         Layout::Entries | Layout::Tally => {
             let (entries, identity) = parse_entries(&table, &mut messages);
-            (Content::Entries(entries), identity)
+            let possible_total_lines = std::mem::take(&mut messages.possible_total_lines);
+            (Content::Entries(entries), FileIdentity { possible_total_lines, ..identity })
         }
     };
     let entries = if let Content::Entries(entries) = &content { &entries[..] } else { &[] };

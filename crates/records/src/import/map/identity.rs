@@ -92,6 +92,8 @@ pub struct FileIdentity {
     pub(crate) cancelled_entries: Vec<ImportedEntry>,
     /// The item and the lot of each row that counts a lot, even with a blank figure.
     pub(crate) counted_lots: HashSet<(String, LotCode)>,
+    /// The lines of the rows that are read as entries, but may be subtotals.
+    pub(crate) possible_total_lines: BTreeSet<u64>,
 }
 
 impl FileIdentity {

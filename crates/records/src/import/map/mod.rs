@@ -11,7 +11,7 @@ mod register;
 mod row_parser;
 mod table;
 mod titles;
-mod totals;
+pub(super) mod totals;
 mod units;
 pub mod unread;
 mod waybills;

@@ -23,7 +23,7 @@ const LABEL_WORDS: &str = "total totals subtotal subtotals sum totaux totale tot
 const QUALIFIER_WORDS: &str = "grand sub sous page running carried brought balance";
 const AMBIGUOUS_TOTAL_ERROR: &str = "the row is labelled as a total or sums the rows above it, but may be an \
                                                 entry; remove the row or the label, or unmerge its cells";
-const UNLABELLED_TOTAL_ERROR: &str = "the row sums other rows or numbers the columns, so it may be no entry; remove it, or \
+pub(crate) const UNLABELLED_TOTAL_ERROR: &str = "the row sums other rows or numbers the columns, so it may be no entry; remove it, or \
                                       pass --sections if it is one";
 /// An entry often equals the sum of fewer rows, so that alone raises no doubt.
 const MIN_SUMMED_ROW_COUNT: usize = 5;
@@ -132,11 +132,14 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
         let is_total = match (label, has_key(row)) {
             (Label::None, true) => {
                 let has_cell = |column| header.get_cell(row, column).is_some();
-                // A program has written such a row, or it is an event among others. A last row may have been filled down.
-                let is_entry = has_cell(Column::AfterSequence)
-                    || has_cell(Column::KoboId)
-                    || !is_last && !is_first && has_cell(Column::Id) && has_cell(Column::Date);
-                (header.options.has_sections || is_entry || !may_be_unlabelled_total()).then_some(false)
+                // A program has written such a row.
+                let is_entry =
+                    header.options.has_sections || has_cell(Column::AfterSequence) || has_cell(Column::KoboId);
+                let is_in_log = !is_last && !is_first && has_cell(Column::Id) && has_cell(Column::Date);
+                let may_be_total = !is_entry && may_be_unlabelled_total();
+                // A log is imported again and again, so its row stops only the import that would book it.
+                messages.possible_total_lines.extend((may_be_total && is_in_log).then_some(row.line));
+                (!may_be_total || is_in_log).then_some(false)
             }
             (Label::None, false) => Some(
                 header.get_cell(row, Column::Kind).is_none() && !may_be_event(row, header) && count_summed_rows() > 1,

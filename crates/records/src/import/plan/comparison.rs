@@ -214,8 +214,8 @@ pub(super) fn find_matching_lines(claims: &mut Claims, scope: &Scope, depot: &De
     }
 }
 
-/// Returns the sheet of which a new file may correct only the date, although the user's rule takes it for another sheet.
-/// Both have the same rows and one date each, and the file's date does not follow the booking of that sheet.
+/// Returns the sheet of which a new file may correct the date, although the user's rule takes it for another sheet. Three
+/// quarters of each one's rows are in the other, the file has one date, and the file's date does not follow the booking of that sheet.
 fn find_redated_sheet<'a>(claims: &Claims<'a>, scope: &Scope) -> Option<&'a str> {
     // One row alone often repeats, as a generator's daily fuel does.
     let date = claims.rows.get(1)?.line.date.filter(|_| scope.sheets.is_empty() && !scope.is_named)?;
@@ -227,19 +227,27 @@ fn find_redated_sheet<'a>(claims: &Claims<'a>, scope: &Scope) -> Option<&'a str>
         return None;
     }
     let get_key = |line: &Line| hash_key((line.subject, line.get_base_units()));
-    let mut row_keys = Vec::from_iter(claims.rows.iter().map(|row| get_key(&row.line)));
-    row_keys.sort_unstable();
+    let mut row_counts = FxHashMap::<_, usize>::default();
+    claims.rows.iter().for_each(|row| *row_counts.entry(get_key(&row.line)).or_default() += 1);
     let mut keys_by_sheet = FxHashMap::<_, Vec<_>>::default();
     for booked in claims.history.lines.iter().filter(|it| it.is_standing() && date <= it.submission.date) {
         if let Some(sheet) = booked.sheet.filter(|_| booked.source.is_some_and(|it| it.has_columns_of(scope.file))) {
             keys_by_sheet.entry(sheet).or_default().push(get_key(&booked.line));
         }
     }
-    keys_by_sheet.values_mut().for_each(|keys| keys.sort_unstable());
-    keys_by_sheet.into_iter().filter(|(_, keys)| *keys == row_keys).map(|(sheet, _)| sheet).min()
+    let candidates = keys_by_sheet.into_iter().filter_map(|(sheet, mut keys)| {
+        keys.sort_unstable();
+        let count_shared =
+            |equal_keys: &[u64]| row_counts.get(&equal_keys[0]).map_or(0, |&it| equal_keys.len().min(it));
+        let shared_count: usize = keys.chunk_by(PartialEq::eq).map(count_shared).sum();
+        let row_count = keys.len().max(claims.rows.len());
+        (4 * shared_count >= 3 * row_count).then_some((row_count - shared_count, sheet))
+    });
+    candidates.min().map(|(_, sheet)| sheet)
 }
 
-/// Pairs the open rows with the standing lines of their sheets from which they differ in one respect.
+/// Pairs the open rows with the standing lines of their sheets from which they differ in one respect, and then with
+/// those that have lost their rows before.
 pub(super) fn find_changed_lines(claims: &mut Claims, scope: &Scope, answers: &Answers) {
     const FIELD_COUNT: usize = 5;
     let create_key = |line: &Line, masked_index: usize, has_date: bool| {
@@ -277,4 +285,14 @@ pub(super) fn find_changed_lines(claims: &mut Claims, scope: &Scope, answers: &A
         );
         row_indexes.into_iter().for_each(|index| claims.rows[index].is_changed = true);
     }
+    // The row of a kept entry may return with any corrections, so only a date from its booking on shows another event.
+    let row_indexes = claims.claim_lines(
+        |row| (!row.has_id() && !answers.new_lines.contains(&row.entry.line)).then_some(row.line.subject[0]),
+        |booked| {
+            (booked.is_standing() && scope.is_in_sheets(booked) && !scope.contains(booked))
+                .then_some(booked.line.subject[0])
+        },
+        |row, booked| row.line.date.is_some_and(|date| date < booked.submission.date || Some(date) == booked.line.date),
+    );
+    row_indexes.into_iter().for_each(|index| claims.rows[index].is_changed = true);
 }

@@ -14,7 +14,7 @@ use super::{
         ask_about_changed_rows, ask_about_matching_rows, ask_about_recounts, ask_about_unmatched_entries,
         describe_entries, describe_pairs, list_unmatched_lines,
     },
-    sheets::{Scope, ask_for_source},
+    sheets::{Scope, ask_for_source, may_have_moved_figures},
     steps::{Step, extract_line},
     submission::{Submission, SubmissionState, get_stocktake_key},
 };
@@ -123,6 +123,10 @@ pub fn plan_import(input: PlanInput) -> Plan {
         release_void_entries(claims, scope, answers);
     };
     compare_versions(&mut claims, &scope, &[]);
+
+    if may_have_moved_figures(&claims, &scope, answers) {
+        plan.question.get_or_insert_with(|| ask_for_source(&claims, &scope, catalog));
+    }
 
     find_matching_lines(&mut claims, &scope, depot, answers);
     plan.differences.matching = describe_pairs(&claims, |row| row.is_matching, "may be", catalog);

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use serde_json::json;
 use slotledger_ledger::{Answer, Catalog, Question};
 
-use super::{claims::Claims, history::BookedLine, source::SourceName};
+use super::{claims::Claims, history::BookedLine, source::SourceName, submission::get_stocktake_key};
 use crate::import::{
     answers::{Answers, SourceRule},
     map::identity::{FileIdentity, has_separate_lines},
@@ -127,6 +127,20 @@ fn find_name(claims: &Claims, stem: &str, is_own: impl Fn(&str) -> bool) -> Sour
     let labels = [stem.to_owned()].into_iter().chain((2..).map(|number| format!("{stem}+{number}")));
     let mut names = labels.map(|label| SourceName::new(&label));
     names.find(|name| claims.history.get_sheet(&name.hash).is_none_or(&is_own)).expect("the number of sheets is finite")
+}
+
+/// Returns whether only the stored rule `id` separates a stocktake sheet from another of its stocktake. The ids of such a
+/// sheet are those of its figures, so a version has none of them if every figure has moved.
+pub(super) fn may_have_moved_figures(claims: &Claims, scope: &Scope, answers: &Answers) -> bool {
+    let is_rule_stored = scope.rule == Some(SourceRule::Id) && answers.source_by.is_none();
+    let get_stocktake_id = |key: &str| key.split('/').next().map(str::to_owned);
+    is_rule_stored && !scope.is_named && scope.sheets.is_empty() && {
+        let keys = claims.rows.iter().filter_map(|row| get_stocktake_key(&row.entry.id, row.line.request));
+        let stocktake_ids = FxHashSet::from_iter(keys.filter_map(get_stocktake_id));
+        let lines = claims.iter_free_lines().filter(|booked| booked.is_standing());
+        let keys = lines.filter_map(|booked| booked.submission.get_stocktake_key());
+        keys.filter_map(get_stocktake_id).any(|id| stocktake_ids.contains(&id))
+    }
 }
 
 pub(super) fn ask_for_source(claims: &Claims, scope: &Scope, catalog: &Catalog) -> Question {
