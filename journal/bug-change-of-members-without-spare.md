@@ -14,9 +14,11 @@ deleted: the other members must make the new quorum alone, as the manual has alw
 
 **Rejected.** Letting resumed depots enter as a wave would tie each resumption to whatever wave is being installed.
 
-**What remains.** The commands check the running quorum when officers approve, and the ledger cannot when a scheduled change comes due. Two remedies
-are untried: refusing to schedule changes of members, or letting them wait for the members' readiness reports as a wave does.
-`scheduled_suspension_leaves_a_running_quorum` is its expected failure.
+**A scheduled change.** The commands check the running quorum when officers approve, and nodes could stop before a scheduled change came due. From rule version 5, a due change of
+the voters waits until readiness reports have come from a quorum of the resulting committee, and the rest of its bundle and later rotations wait with it. Other scheduled operations do not.
+Any entry would prove that a node runs, but the reports' replay of the register sees only operations, and must change the committee in the same block. Refusing to schedule such changes would have removed a documented use.
+The change now applies some blocks after its date or height, and each member sends one small entry. A node that stops after its report still counts for up to 256 blocks, and for longer on an idle ledger.
+The tests are `scheduled_suspension_leaves_a_running_quorum` and `scheduled_suspension_waits_with_its_bundle_for_a_running_quorum`.
 
 **Tests.** `wave_leaves_a_ledger_that_had_a_spare_member_with_one` (every size up to 16), `wave_that_is_wholly_ready_enters_a_ledger_without_a_spare_member`,
 `resumption_that_needs_the_resumed_node_is_refused`.

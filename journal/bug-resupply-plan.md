@@ -20,3 +20,5 @@ requests needs fewer transfers than there are depots.
 `crates/node/src/tests/resupply.rs` has the testers' cases.
 
 A depot that was out of an item still has too low a mean. The ledger cannot tell a day without demand from a day without stock, so the depot must file a request.
+No estimate from the ledger can fix that. Take a depot that issues its 5,000 l to a clinic over five days, and then has none for 25. In one run the clinic needs 1,000 l a day, and in the other it has drawn its month's supply.
+The entries and the stock of every day are equal, and the true needs are 30,000 and 5,000 l. Omitting the empty days is wrong in the second run by as much as the plain mean is in the first. It was built once, and removed for that reason.

@@ -18,13 +18,39 @@ refused a proposal for any of its operations.
 **Fix.** `undo-depots --after-sequence` refunds exactly the later issues, as their reversals would, and undoes the later replacements and
 provisional changes. A later reversal refunds none of them again. The further operations of an eviction only give a warning at the proposal.
 
-**What remains.** The undo log has a depot's last 2,000 entries. If a thief has made more, the operation is rejected, and only the date is left.
+## Over 2,000 entries
 
-A model acting as tester also found, on five processes, that neither form undoes the thief's reversal of an honest issue, so that household can collect
-again. The reversal overwrites the issue's undo record, and the state then no longer knows its card or quantity. A fix must keep both records, which changes
-the state after every reversal; it is not built. `undoing_charges_the_honest_issue_that_the_thief_has_reversed` is its expected failure.
+The undo log has a depot's last 2,000 entries, and a thief can always make more. The state then knows each collection's date, but not which of the theft's first date are honest.
+The state cannot know when a theft began, so either it orders every collection, or the operation carries that order.
+
+| Option | Verdict |
+|---|---|
+| Keep the charges of evicted records for some days | An honest busy depot pays the same 1 to 2 MB as with an entry number in each collection, and a slow thief outlasts any retention. Not built. |
+| **The operation lists the honest issues of the first date, grouped by basket** | Chosen. `admin propose` reads them from the movement feed, and only if the ledger would reject the operation without them. |
+
+The ledger refunds the depot's usages from that date on, except for the listed quantities. A false list can only lower a refund. Replacements and provisional changes have their
+sequence numbers in the state, so both forms now select them there and not in the log. A list beyond the 31 kB of a message is refused, and only `--since` is then left. By calculation that is about 2,500 issues with printed cards.
+
+## A thief's reversals
+
+A model acting as tester found, on five processes, that neither form undid the thief's reversal of an honest issue, so that household could collect again. The reversal overwrote the issue's undo record.
+
+From rule version 5, a reversal leaves a record of the usages that it refunded, or of the replacement that it withdrew. The undoing restores those whose target precedes the cut-off.
+If the household has collected again meanwhile, the excess is deferred like that of a late issue.
+
+The records could not join the undo log, which evicts the oldest: the thief's own entries would flush them. A depot keeps its *first* 512 of 31 days instead, and beyond those only the reversals of entries that precede the 512th.
+Every honest entry does, unless the depot's staff have filled the table before the theft.
+
+**What remains.** A depot with over 512 honest reversals in 31 days, and a reversed registration, split or merge, which gives no second ration and is entered again by hand.
+
+## A scheduled undoing that the ledger drops
+
+The reports replay the register without collections, so they applied an `undo-depots` that the ledger had dropped because its date split a sum. The replay now omits an undoing whose result is an error.
+The ledger keeps only 256 results, so rule version 5 also records each dropped undoing for good. One that an earlier version dropped is still applied once 256 operations have followed it.
 
 **Tests.** `undoing_by_entry_number_spares_the_honest_entries_of_that_date`, `exceptions_name_the_replacements_that_were_undone_by_entry_number`,
-`eviction_is_proposed_although_its_further_operation_would_be_dropped`, and the expected failure `undoing_by_entry_number_reaches_beyond_2000_entries`.
+`eviction_is_proposed_although_its_further_operation_would_be_dropped`, `undoing_by_entry_number_reaches_beyond_2000_entries`, `undoing_by_entry_number_spares_the_honest_issues_before_a_long_theft` (real processes),
+`undoing_charges_the_honest_issue_that_the_thief_has_reversed`, `undoing_blocks_the_lost_cards_whose_replacements_the_thief_has_reversed`, `reversals_of_the_thiefs_own_issues_displace_no_honest_one`,
+and `reports_do_not_apply_a_scheduled_undoing_that_the_ledger_has_dropped`.
 
-**Cost.** One operation of rule version 5, and one range in the state for each use.
+**Cost.** One operation of rule version 5, one range in the state for each use, and one small record for each reversal of a rationed issue or a replacement.

@@ -26,6 +26,9 @@ pub struct AnswerArguments {
     /// How many of the splits and merges in question preceded this handover, as the question prints it
     #[arg(long, value_name = "NUMBER")]
     earlier_move_count: Option<u8>,
+    /// Whether this delivery was here when offline handovers exceeded the booked stock
+    #[arg(long, value_name = "true|false", num_args = 0..=1, default_missing_value = "true")]
+    precedes_shortage: Option<bool>,
     /// Answer the node's question about today's date, with one of the values that it has offered
     #[arg(long, value_name = "ANSWER")]
     current_date: Option<String>,

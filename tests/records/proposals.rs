@@ -5,6 +5,13 @@ use serde_json::{Value, json};
 use crate::fixture::{TestCluster, expect_failure, expect_success};
 
 impl TestCluster {
+    fn wait_for_suspension(&self, depot: usize) {
+        crate::fixture::wait_until("the scheduled suspension", || {
+            let committee: Value = self.get_client(0).read("/v1/committee", &[]).ok()?;
+            (committee["nodes"][depot]["is_member"] == false).then_some(())
+        });
+    }
+
     /// Proposes `change`, and returns its warnings.
     fn collect_warnings(&self, name: &str, change: &str) -> String {
         let output = self.run_command_line(0, &format!("admin propose {change} --output {name}.json"));
@@ -77,8 +84,8 @@ fn mistyped_date_applies_no_scheduled_change_of_members() {
     expect_failure(propose("set-date 2099-01-01"), "would apply suspend_depots (nonce 1)");
     cluster.apply_operation("earlier", "set-date 2098-12-31");
     expect_failure(propose("suspend-depots 4 --effective-date 2098-06-01"), "suspend_depots would apply at once");
-    let committee = cluster.apply_and_read("stated", "set-date 2099-01-01 --apply-scheduled", "/v1/committee");
-    assert_eq!(committee["nodes"][5]["is_member"], false);
+    cluster.apply_operation("stated", "set-date 2099-01-01 --apply-scheduled");
+    cluster.wait_for_suspension(5);
 }
 
 #[test]
@@ -107,7 +114,6 @@ fn resumption_that_needs_the_resumed_node_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a scheduled suspension leaves no running quorum")]
 fn scheduled_suspension_leaves_a_running_quorum() {
     let mut cluster = TestCluster::start(7);
     let due_height = cluster.get_client(0).get_status().unwrap().height + 20;
@@ -115,11 +121,11 @@ fn scheduled_suspension_leaves_a_running_quorum() {
     [3, 4].into_iter().for_each(|index| cluster.kill_node(index).unwrap());
     let receipt = json!({"kind": "receive", "item": "rice", "quantity": 1});
     let mut heights = (0..).map(|index| cluster.commit_entry(0, &format!("receipt-{index}"), &receipt).height);
-    heights.find(|&height| height >= Some(due_height - 1));
-    let committee: Value = cluster.get_client(0).read("/v1/committee", &[]).unwrap();
-    let running_count = [0, 1, 2, 5, 6].iter().filter(|&&index| committee["nodes"][index]["is_member"] == true).count();
-    let quorum = cluster.get_client(0).get_status().unwrap().quorum;
-    assert!(running_count >= quorum, "known bug: a scheduled suspension leaves no running quorum");
+    heights.find(|&height| height >= Some(due_height + 5));
+    assert_eq!(cluster.get_client(0).get_status().unwrap().quorum, 5);
+    cluster.start_node(3).unwrap();
+    cluster.wait_for_suspension(5);
+    assert!(cluster.commit_entry(0, "last", &receipt).is_applied());
 }
 
 #[test]
@@ -132,6 +138,29 @@ fn eviction_is_proposed_although_its_further_operation_would_be_dropped() {
     expect_failure(propose(&["set-weight", "4", "2"]), "has changed no household from its entry 1 on");
     expect_success(propose(&["suspend-depots", "4"]));
     expect_success(cluster.run_command_line(0, "admin publish proposal.json"));
+}
+
+#[test]
+fn undoing_by_entry_number_spares_the_honest_issues_before_a_long_theft() {
+    let cluster = TestCluster::start(4);
+    let create_issue =
+        |card: u64, quantity: u64| json!({"kind": "issue", "item": "rice", "quantity": quantity, "household": card});
+    cluster.commit_entry(3, "honest", &create_issue(1, 30));
+    let sequence = cluster.commit_entry(3, "mistake", &create_issue(2, 20)).sequence;
+    let sequence =
+        cluster.commit_entry(3, "reversal", &json!({"kind": "reverse", "target_sequence": sequence})).sequence;
+    let rows = String::from_iter((1..=2800).map(|card| format!("{card},issue,rice,1,{card}\n")));
+    cluster.write_file("theft.csv", &format!("id,kind,item,qty,card\n{rows}"));
+    expect_success(cluster.run_command_line(3, "import theft.csv --matching-rows book"));
+    let height = cluster.apply_operation("undo", &format!("undo-depots 3 --after-sequence {}", sequence.unwrap()));
+    assert!(std::fs::read_to_string(cluster.get_path("undo.json")).unwrap().contains("baskets"));
+    let client = cluster.get_client(0);
+    client.raise_height(height).unwrap();
+    let get_used_quantity = |card: u64| {
+        let allowances = client.get_household(card.into()).unwrap().allowances;
+        allowances.into_iter().find(|allowance| allowance.item == "rice").unwrap().used
+    };
+    assert_eq!([1, 2, 3, 2800].map(get_used_quantity), [30, 0, 0, 0]);
 }
 
 #[test]

@@ -5,9 +5,9 @@ use std::collections::HashMap;
 use slotledger_crypto::NodeIndex;
 
 use crate::{
-    Fragment, Ledger,
+    Fragment, Ledger, Operation, OperationResult,
     admin::{AdminMessage, Bundle, Proposal},
-    state::{BundleRecord, ScheduledBundle},
+    state::{BundleRecord, DroppedUndoing, ScheduledBundle},
 };
 
 /// A height and an index in that block.
@@ -20,6 +20,26 @@ pub struct Authorization {
     pub proposals: Vec<Proposal>,
     /// Whether the entry is about a [`Bundle`].
     pub is_bundle: bool,
+    /// The nonces of the scheduled `undo_depots` among `proposals` that the ledger has dropped.
+    pub dropped_nonces: Vec<u64>,
+}
+
+impl Authorization {
+    fn new(ledger: &Ledger, proposals: Vec<Proposal>, is_bundle: bool) -> Self {
+        let is_dropped = |&nonce: &u64| {
+            let mut results = ledger.state.scan::<OperationResult>(0..=u64::MAX);
+            ledger.state.get::<DroppedUndoing>(nonce).is_some()
+                || results.any(|(_, result)| result.nonce == nonce && result.error.is_some())
+        };
+        let undoings = proposals.iter().filter(|it| matches!(it.operation, Operation::UndoDepots { .. }));
+        let dropped_nonces = undoings.map(|proposal| proposal.nonce).filter(is_dropped).collect();
+        Self { proposals, is_bundle, dropped_nonces }
+    }
+
+    /// Iterates over the proposals without those of `dropped_nonces`.
+    pub fn iter_standing_proposals(&self) -> impl Iterator<Item = &Proposal> {
+        self.proposals.iter().filter(|proposal| !self.dropped_nonces.contains(&proposal.nonce))
+    }
 }
 
 /// Reassembles the applied `admin` entries of a chain.
@@ -44,7 +64,7 @@ impl OperationLog {
         let record = ledger.state.get::<BundleRecord>((time.0, time.1 as u32));
         let body = match AdminMessage::decode(&bytes).ok()? {
             AdminMessage::SignedProposal { body, .. } => {
-                return Some(Authorization { proposals: vec![Proposal::from_body(body).ok()?], is_bundle: false });
+                return Some(Authorization::new(ledger, vec![Proposal::from_body(body).ok()?], false));
             }
             AdminMessage::Readiness(_) => return None,
             AdminMessage::SignedBundle { body, .. } => Some(body.to_vec()),
@@ -60,7 +80,7 @@ impl OperationLog {
                 proposals.truncate(1);
             }
         }
-        Some(Authorization { proposals, is_bundle: true })
+        Some(Authorization::new(ledger, proposals, true))
     }
 
     /// Returns the message that `fragment` completes.

@@ -172,6 +172,7 @@ pub enum Rejection {
     AlreadyBooked,
     OfflineTagTooOld,
     NothingToWithdraw,
+    LoadAtDepartedDepot(NodeIndex),
 }
 
 impl Rejection {

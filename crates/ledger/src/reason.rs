@@ -136,6 +136,11 @@ impl Rejection {
                 "count {sequence} of {0} has put these goods in its stock, so only {0} can book their return",
                 name_depot(receiver)
             ),
+            Self::LoadAtDepartedDepot(receiver) => format!(
+                "this load is in the stock of {0}; either {0} books its return once it is resumed, or officers move its \
+                 stock and the destination counts without the load",
+                name_depot(receiver)
+            ),
             Self::LoadMoved { destination, item } => format!(
                 "officers have moved this load into the stock of {0}, so {0} must first count its {1} without it",
                 name_depot(destination),

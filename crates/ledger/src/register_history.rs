@@ -259,13 +259,15 @@ impl RegisterHistory {
             }
             // An operation on stock or collections fails here, and one that the ledger rejected is absent.
             let authorization = entries.get(step_index).and_then(|entry| entry.authorization.as_ref());
-            let list_proposals =
-                |it: &Authorization| Vec::from_iter(it.proposals.iter().map(|it| renumber_cut_off(it, true_sequences)));
+            let list_proposals = |it: &Authorization| {
+                Vec::from_iter(it.iter_standing_proposals().map(|it| renumber_cut_off(it, true_sequences)))
+            };
             let has_cut_off = |it: &&Authorization| {
                 it.proposals.iter().any(|it| matches!(it.operation, Operation::UndoEntries { .. }))
             };
-            executor.replayed_proposals =
-                authorization.filter(|it| it.is_bundle || has_cut_off(it)).map(list_proposals);
+            executor.replayed_proposals = authorization
+                .filter(|it| it.is_bundle || has_cut_off(it) || !it.dropped_nonces.is_empty())
+                .map(list_proposals);
             if let Some(proposal) = authorization.and_then(|it| it.proposals.first()) {
                 (executor.globals.next_nonce, executor.has_failed_authorization) = (proposal.nonce, false);
             }
@@ -350,7 +352,7 @@ impl Changes {
 /// Returns `proposal` with its entry number among the entries with `true_sequences`.
 fn renumber_cut_off(proposal: &Proposal, true_sequences: &HashMap<NodeIndex, Vec<u64>>) -> Proposal {
     let mut proposal = proposal.clone();
-    if let Operation::UndoEntries { depot, first_sequence } = &mut proposal.operation {
+    if let Operation::UndoEntries { depot, first_sequence, .. } = &mut proposal.operation {
         let sequences = true_sequences.get(depot).map_or(&[][..], Vec::as_slice);
         *first_sequence = sequences.partition_point(|sequence| sequence < first_sequence) as u64;
     }

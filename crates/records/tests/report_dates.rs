@@ -357,3 +357,16 @@ fn counted_stock_move_leaves_its_depot_when_it_arrives() {
     let card = build_stock_card(&open_archive(chain), Some("2025-01".parse().unwrap()), 4, "diesel").unwrap();
     assert_eq!(card.closing, 0);
 }
+
+#[test]
+fn transfer_that_states_a_later_date_than_its_arrival_leaves_on_that_of_the_arrival() {
+    let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+    chain.append_date("2025-02-03".parse().unwrap());
+    for (depot, kind, date) in [(0, "transfer", "2025-02-02"), (1, "confirm", "2025-01-30")] {
+        let request =
+            json!({"kind": kind, "item": "diesel", "quantity": 400, "counterparty": 1 - depot, "occurred_on": date});
+        chain.apply_request(depot, "Bao", request);
+    }
+    chain.append_date("2025-03-01".parse().unwrap());
+    assert_eq!(list_monthly_figures(chain, "closing"), ["19600"; 3]);
+}

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use slotledger_ledger::{
-    Card, Date, EncodedEntry, Genesis, LateIssuePolicy, Operation, Proposal, RULE_VERSION, RegisterHistory,
+    Card, Date, EncodedEntry, Genesis, LateIssuePolicy, OfflineTag, Operation, Proposal, RULE_VERSION, RegisterHistory,
     Registration, Update,
 };
 use slotledger_records::{
@@ -287,7 +287,7 @@ fn exceptions_name_the_replacements_that_were_undone_by_entry_number() {
     chain.apply_request(1, "bao", json!({"kind": "replace_card", "household": 7, "new_card": 8}));
     let first_sequence = chain.apply_request(1, "bao", json!({"kind": "replace_card", "household": 8, "new_card": 9}));
     let nonce = chain.ledger().get_admin_view().next_nonce;
-    chain.append_operation(Operation::UndoEntries { depot: 1, first_sequence });
+    chain.append_operation(Operation::UndoEntries { depot: 1, first_sequence, kept_collections: None });
     let rows = list_exceptions(&open_archive(chain), "2025-01".parse().unwrap());
     let rows = rows.iter().filter(|row| row.exception == ExceptionKind::CardReplacement);
     assert_eq!(Vec::from_iter(rows.map(|row| row.reversed_by_operation)), [None, Some(nonce)]);
@@ -637,4 +637,57 @@ fn handover_counts_the_persons_of_its_position_among_the_splits() {
             assert_eq!(person_count, expected_count, "{request}");
         }
     }
+}
+
+#[test]
+fn reports_do_not_apply_a_scheduled_undoing_that_the_ledger_has_dropped() {
+    // The ledger keeps the results of 256 operations.
+    for (rule_version, later_operation_count) in [(4, 0), (RULE_VERSION, 257)] {
+        let (mut chain, since) = (create_chain(rule_version), parse_date("2025-01-02"));
+        [7, 17].into_iter().for_each(|card| chain.append_operation(create_registration(card, 4, None)));
+        // So many collections are summed, and `since` splits a sum.
+        for date in [since.subtract_days(1), since] {
+            chain.append_date(date);
+            for depot in (0..2).cycle().take(if date < since { 2 } else { 100 }) {
+                chain.apply_request(
+                    depot,
+                    "bao",
+                    json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 17}),
+                );
+            }
+        }
+        chain.append_date(since.add_days(1));
+        chain.apply_request(0, "bao", json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 17}));
+        chain.apply_request(0, "bao", json!({"kind": "replace_card", "household": 7, "new_card": 8}));
+        chain.append_proposal(Operation::UndoDepots { depots: vec![0], since }, chain.ledger().height() + 3);
+        chain.apply_request(1, "bao", json!({"kind": "receive", "item": "rice", "quantity": 1}));
+        let error = chain.ledger().get_admin_view().results.pop().unwrap().error.unwrap();
+        assert!(error.contains("only as a sum"), "{error}");
+        (0..later_operation_count).for_each(|_| chain.append_operation(Operation::SetRegisterRequired(true)));
+        let rows = list_exceptions(&open_archive(chain), "2025-01".parse().unwrap());
+        let rows = rows.iter().filter(|row| row.exception != ExceptionKind::Operation);
+        let actual = Vec::from_iter(rows.map(|row| (row.exception, row.reversed_by_operation)));
+        assert_eq!(actual, [(ExceptionKind::CardReplacement, None)]);
+    }
+}
+
+#[test]
+fn exceptions_list_each_offline_entry_once_that_the_ledger_has_never_booked() {
+    let mut chain = create_chain(RULE_VERSION);
+    chain.append_operation(create_registration(7, 4, Some(0)));
+    chain.append_operation(create_registration(8, 4, Some(1)));
+    chain.append_operation(Operation::Update(Update::SetOfflineCounter { is_enabled: true }));
+    let (base_height, date) = (chain.ledger().height() as u32, chain.ledger().date());
+    // Card 8 has another home depot, and each entry is resent.
+    for (number, card) in [(0, 7), (1, 8), (0, 7), (1, 8)] {
+        let tag = OfflineTag { base_height, number, withdrawal: None };
+        let request = json!({
+            "kind": "issue", "item": "rice", "quantity": 9, "household": card, "occurred_on": date, "offline_tag": tag,
+        });
+        chain.append_request(0, request);
+    }
+    let rows = list_exceptions(&open_archive(chain), "2025-01".parse().unwrap());
+    let rows = rows.iter().filter(|row| row.exception != ExceptionKind::Operation).map(|row| json!(row));
+    let actual = Vec::from_iter(rows.map(|row| json!([row["exception"], row["household"], row["quantity"]])));
+    assert_eq!(json!(actual), json!([["rejected_offline_entry", 8, 9]]));
 }

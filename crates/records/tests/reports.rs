@@ -365,6 +365,16 @@ fn an_exception_names_its_reversal_of_a_later_month_or_by_officers() {
 }
 
 #[test]
+fn issue_whose_reversal_officers_undid_serves_its_household() {
+    let mut chain = create_named_chain();
+    let sequence = issue_beans(&mut chain, 1, "B-2", 100);
+    let first_sequence = chain.apply_request(1, "thief", json!({"kind": "reverse", "target_sequence": sequence}));
+    chain.append_operation(Operation::UndoEntries { depot: 1, first_sequence, kept_collections: None });
+    let rows = build_distribution_report(&open_archive(chain), parse_month("2025-01"), Some(1)).unwrap().rows;
+    assert_eq!(format_rows("households,persons,quantity", &rows), ["1,2,0.1"]);
+}
+
+#[test]
 fn issues_that_officers_undid_serve_nobody_and_are_exceptions() {
     let since = "2025-01-05".parse().unwrap();
     for is_by_sequence in [false, true] {
@@ -374,7 +384,7 @@ fn issues_that_officers_undid_serve_nobody_and_are_exceptions() {
         let first_sequence = issue_beans(&mut chain, 1, "A-1", 1500);
         let nonce = chain.ledger().get_admin_view().next_nonce;
         chain.append_operation(match is_by_sequence {
-            true => Operation::UndoEntries { depot: 1, first_sequence },
+            true => Operation::UndoEntries { depot: 1, first_sequence, kept_collections: None },
             false => Operation::UndoDepots { depots: vec![1], since },
         });
         issue_beans(&mut chain, 1, "B-2", 200);

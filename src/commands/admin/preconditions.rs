@@ -65,7 +65,7 @@ fn check_prediction(client: &Client, proposals: &[Proposal]) -> anyhow::Result<(
 }
 
 /// Returns the reason with which [`check_prediction`] fails.
-fn find_predicted_error(client: &Client, proposals: &[Proposal]) -> anyhow::Result<Option<String>> {
+pub fn find_predicted_error(client: &Client, proposals: &[Proposal]) -> anyhow::Result<Option<String>> {
     let bodies = match proposals {
         [proposal @ Proposal { operation: Operation::RegisterHouseholds(lines), .. }] => {
             let create_body =

@@ -113,10 +113,17 @@ impl Describer<'_> {
                 "undo the card replacements and provisional households, and return the allowances, that {} booked on or after {since}",
                 self.name_depots(depots.iter().copied())
             ),
-            Operation::UndoEntries { depot, first_sequence } => format!(
-                "undo the card replacements and provisional households, and return the allowances, that {} booked from its entry {first_sequence} on",
-                self.name_depot(*depot)
-            ),
+            Operation::UndoEntries { depot, first_sequence, kept_collections } => {
+                let kept_text = kept_collections.as_ref().map(|kept| {
+                    let issue_count: usize = kept.baskets.iter().map(|basket| basket.cards.len()).sum();
+                    format!(": those since {}, except for {issue_count} earlier issues of that date", kept.date)
+                });
+                format!(
+                    "undo the card replacements and provisional households, and return the allowances, that {} booked from its entry {first_sequence} on{}",
+                    self.name_depot(*depot),
+                    kept_text.unwrap_or_default()
+                )
+            }
             Operation::RestoreCard { card } => {
                 format!("return the household to card {card}, and withdraw its later cards")
             }

@@ -25,7 +25,9 @@ pub use self::{
     keys::{Officers, ProvenKey},
     labels::{ItemLabel, Labels, LabelsHash},
     operation::{NewDepot, Operation},
-    policies::{ChangeReference, CollectionPolicy, DepotLimits, Registration, RegistrationPolicy},
+    policies::{
+        ChangeReference, CollectionPolicy, DepotLimits, KeptBasket, KeptCollections, Registration, RegistrationPolicy,
+    },
     proposal::{Proposal, SignedProposal},
     publication::{Fingerprint, MAX_PUBLICATIONS_PER_DEPOT, PUBLICATION_LIFETIME_DAYS, Publication},
     rotation::{FalseEnvelopes, LinkKeyRotation},

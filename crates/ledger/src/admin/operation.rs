@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use super::{AdminError, DepotLimits, LinkKeyRotation, MAX_OPERATION_BYTES, ProvenKey, Registration, Update};
+use super::{
+    AdminError, DepotLimits, KeptCollections, LinkKeyRotation, MAX_OPERATION_BYTES, ProvenKey, Registration, Update,
+};
 use crate::{
     Card, Catalog, ChangeReference, Collection, Committee, Date, DepotWeight, FIRST_RULE_VERSION, Item,
     LateIssuePolicy, LotCode, Recipient, binary::encode_value,
@@ -236,6 +238,9 @@ pub enum Operation {
         depot: NodeIndex,
         /// The number of the first entry to undo.
         first_sequence: u64,
+        /// It is needed if the depot's undo log no longer has that entry.
+        #[serde(default)]
+        kept_collections: Option<KeptCollections>,
     },
 }
 

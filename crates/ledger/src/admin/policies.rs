@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::NodeIndex;
 
-use crate::{AdminError, Card, Committee, REGISTER_INDEX_BASE};
+use crate::{AdminError, Card, Committee, Date, ItemIndex, REGISTER_INDEX_BASE};
 
 /// One line of the household register.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,4 +100,25 @@ pub struct ChangeReference {
     pub size: u8,
     /// The first card of the household that they have left, unless they were newly registered.
     pub source: Option<Card>,
+}
+
+/// What a depot has issued to households on the date of a theft, and before it. The state has the date of each collection
+/// but not its entry, so an operation carries these from the blocks. It can only lower a refund.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeptCollections {
+    /// The date on which the first issue to undo was booked.
+    pub date: Date,
+    /// The earlier issues that were booked on `date`.
+    pub baskets: Vec<KeptBasket>,
+}
+
+/// Equal issues to several households.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeptBasket {
+    /// The index of each item, and its quantity in base units.
+    pub lines: Vec<(ItemIndex, u64)>,
+    /// The card of each issue.
+    pub cards: Vec<Card>,
 }

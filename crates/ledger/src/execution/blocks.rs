@@ -79,6 +79,7 @@ impl Executor<'_> {
             }
             self.apply_dated_operations();
         }
+        self.end_liveness_check();
         self.release_limit_overdraws();
         self.count_committee_change();
         self.delete_outdated_publications();

@@ -14,7 +14,7 @@ use crate::{
     },
     request::{FindCard, resolve_lines, take_field},
     rules::{Executor, get_first_card, iter_distinct_items, sum_requested},
-    state::{Charge, Handover, Household, IssuedLine, UndoRecord},
+    state::{Charge, Handover, Household, IssuedLine, ReversedChange, UndoRecord},
 };
 
 const LINE_COUNT_BITS: u32 = MAX_BASKET_LINES.ilog2();
@@ -248,30 +248,36 @@ impl Executor<'_> {
         kind: MovementKind,
     ) -> Result<(), Rejection> {
         handover.lines.iter().try_for_each(|line| self.restore_stock(sequence, line.item, &line.parcels, kind))?;
-        self.refund_handover(sequence, handover);
+        let refund = self.refund_handover(sequence, handover);
+        self.record_reversal(sequence, refund);
         Ok(())
     }
 
-    pub(crate) fn refund_handover(&mut self, sequence: u64, Handover { card, date, lines }: &Handover) {
-        if let Some((card, mut household)) = card.and_then(|card| self.find_former_holder(card)) {
-            let was_served = self.is_served_today(&household);
-            let first_card = household.first_card.unwrap_or(card);
-            for line in lines.iter().rev() {
-                // A correction of the date must not charge a reversed collection again.
-                self.update_cleared_usages(first_card..=first_card, |it, cleared| it.refund_line(cleared, line, *date));
-                if !self.is_refunded(&household, sequence, line, *date) {
-                    let old_household = household.clone();
-                    self.refund_line(&mut household, line, *date);
-                    self.refund_overdraws([&old_household, &household], line.item, *date);
-                }
+    /// Returns what it has refunded of items with a limit.
+    pub(crate) fn refund_handover(
+        &mut self,
+        sequence: u64,
+        Handover { card, date, lines }: &Handover,
+    ) -> Option<ReversedChange> {
+        let (card, mut household) = self.find_former_holder((*card)?)?;
+        let (was_served, old_usages) = (self.is_served_today(&household), household.usages.clone());
+        let first_card = household.first_card.unwrap_or(card);
+        for line in lines.iter().rev() {
+            // A correction of the date must not charge a reversed collection again.
+            self.update_cleared_usages(first_card..=first_card, |it, cleared| it.refund_line(cleared, line, *date));
+            if !self.is_refunded(&household, sequence, line, *date) {
+                let old_household = household.clone();
+                self.refund_line(&mut household, line, *date);
+                self.refund_overdraws([&old_household, &household], line.item, *date);
             }
-            if self.has_version_3_rules() && was_served && !self.is_served_today(&household) {
-                let mut activity = self.roll_activity();
-                activity.household_count = activity.household_count.saturating_sub(1);
-                self.transaction.put(self.depot, &activity);
-            }
-            self.put_household(card, household.clone());
-            lines.iter().for_each(|line| self.release_later_overdraws(&household, line.item, *date));
         }
+        if self.has_version_3_rules() && was_served && !self.is_served_today(&household) {
+            let mut activity = self.roll_activity();
+            activity.household_count = activity.household_count.saturating_sub(1);
+            self.transaction.put(self.depot, &activity);
+        }
+        self.put_household(card, household.clone());
+        lines.iter().for_each(|line| self.release_later_overdraws(&household, line.item, *date));
+        self.describe_refund((first_card, *date), &old_usages, &household)
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     fields::{CARD_ORDER, FieldReader, FieldWriter, check_card, read_card, write_card},
     request::{FindCard, take_field},
     rules::Executor,
-    state::{CardRecord, Household, HouseholdStatus, ReplacementOrigin, UndoRecord},
+    state::{CardRecord, Household, HouseholdStatus, ReplacementOrigin, ReversedChange, UndoRecord},
 };
 
 const MAX_REPLACEMENT_COUNT: u8 = 5;
@@ -139,6 +139,11 @@ impl Executor<'_> {
         if !is_standing {
             return Err(Rejection::CardChanged(self.get_card(new_card)));
         }
+        let replacement = self.get_replacement(old_card).filter(|replacement| !replacement.origin.is_undone);
+        self.record_reversal(
+            sequence,
+            replacement.map(|replacement| ReversedChange::Replacement { old_card, replacement }),
+        );
         self.withdraw_replacements(old_card);
         // Replacements that officers had undone stood only because of this one.
         if let Some(card) = self.find_first_undone_card(old_card) {

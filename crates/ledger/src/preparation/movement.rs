@@ -44,6 +44,10 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             }
             facts.receiver_end_sequence = document.undecided_loads.iter().map(|load| load.count.sequence + 1).max();
             facts.counted_loads = if counted_loads.contains(&true) { counted_loads } else { Vec::new() };
+            let outcome = self.preview_entry(&Facts { answers: Answers::All(true), ..facts.clone() })?.outcome;
+            if let Some(rejection @ Rejection::LoadAtDepartedDepot(_)) = outcome.rejection() {
+                return Err(rejection.clone().into());
+            }
         } else {
             facts.receiver_end_sequence = None;
         }

@@ -67,6 +67,9 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let is_moved = loads.iter().any(|load| matches!(load.count.origin, CountOrigin::StockMove { .. }));
         let consequence = match (is_member, is_moved) {
             (true, _) => format!("{name} must book the return"),
+            (false, false) if self.ledger.create_executor().has_version_5_rules() => {
+                format!("the return waits until {name} is resumed, or its stock is moved")
+            }
             (false, false) => format!("take it from the stock of {name}"),
             (false, true) => format!("the depot that got the stock of {name} has since counted without the load"),
         };

@@ -3,10 +3,10 @@
 use serde_json::json;
 
 use super::handover::get_acceptance_date;
-use super::{DepotHistory, PrepareError, QueuePreview};
+use super::{DepotHistory, PrepareError, QueuePreview, sum_changes, wording::describe_goods};
 use crate::{
-    AfterSequence, Date, EncodeError, EncodedEntry, Entry, EntryKind, EntryRequest, OccurredOn, fields::Facts,
-    version::FACTS_RULE_VERSION,
+    AfterSequence, Answer, Catalog, Date, EncodedEntry, Entry, EntryKind, EntryRequest, ItemIndex, MAX_OFFLINE_DAYS,
+    OccurredOn, Question, fields::Facts, state::Shortage, version::FACTS_RULE_VERSION,
 };
 
 /// What a node knows about the time of a request, beyond the ledger's date.
@@ -66,26 +66,46 @@ impl QueuePreview {
         self.prepare_stated_entry(request, history)
     }
 
-    /// Returns `entry` with its acceptance date if it is a retried arrival, and a handover that the counter accepted after its
-    /// first try has run short of its goods. The lost first try has supplied that handover.
+    /// Returns `entry` with its acceptance date if it is an arrival that has supplied offline handovers which ran short of
+    /// its goods. A retry has if its lost first try precedes them. Otherwise only the submitter knows.
     fn mark_overtaken_arrival<H: DepotHistory + ?Sized>(
         &mut self,
         entry: EncodedEntry,
         request: &EntryRequest,
         history: &H,
-    ) -> Result<EncodedEntry, EncodeError> {
-        // A client that does not know the time of the first try states height 0.
-        let height = history.get_request_time().first_tried_height.filter(|&height| height > 0);
-        let (depot, fields, is_offline) =
-            (self.depot, entry.decode(), request.is_offline || request.offline_tag.is_some());
-        let Some(height) = height.filter(|_| fields.is_arrival() && !is_offline) else { return Ok(entry) };
-        let (height, ledger) = (height.try_into().unwrap_or(u32::MAX), self.execute_entries());
-        let (executor, (_, movements)) = (ledger.create_executor(), ledger.predict_movements(depot, &entry));
-        if !movements.iter().any(|it| executor.has_shortage_since(depot, height, it.item, it.lot.as_ref())) {
+    ) -> Result<EncodedEntry, PrepareError<H::Error>> {
+        let (depot, fields) = (self.depot, entry.decode());
+        if !fields.is_arrival() || request.is_offline || request.offline_tag.is_some() {
             return Ok(entry);
         }
-        fields
-            .encode_with_facts(&Facts { accepted_on: Some(get_acceptance_date(ledger, history)), ..entry.get_facts() })
+        let ledger = self.execute_entries();
+        let executor = ledger.create_executor();
+        if !executor.get_offline_settings().has_ever_been_enabled() {
+            return Ok(entry);
+        }
+        let changes = sum_changes(&ledger.predict_movements(depot, &entry).1).into_iter().filter(|&(_, it)| it > 0);
+        let mut shortages = Vec::from_iter(
+            changes
+                .filter_map(|((item, lot), _)| Some((item, executor.find_open_shortage(depot, item, lot.as_ref())?))),
+        );
+        // A client that does not know the time of the first try states height 0.
+        let height = history.get_request_time().first_tried_height.filter(|&height| height > 0);
+        let is_retry = shortages.iter().any(|(_, it)| height.is_some_and(|height| height <= it.base_height.into()));
+        // A form may default to the present time, so that rules out only an old shortage.
+        let first_date = match request.occurred_on {
+            Some(OccurredOn::Now) => Some(ledger.date().subtract_days(MAX_OFFLINE_DAYS)),
+            occurred_on => occurred_on.and_then(OccurredOn::to_date),
+        };
+        shortages.retain(|(_, shortage)| first_date <= Some(shortage.booked_on));
+        let precedes_shortage = is_retry
+            || !shortages.is_empty()
+                && request.precedes_shortage.ok_or_else(|| create_shortage_question(ledger.catalog(), &shortages))?;
+        let accepted_on = precedes_shortage.then(|| get_acceptance_date(ledger, history));
+        Ok(if precedes_shortage {
+            fields.encode_with_facts(&Facts { accepted_on, ..entry.get_facts() })?
+        } else {
+            entry
+        })
     }
 
     /// Returns whether `request` is a count of this moment, and a queued issue of its item still waits for its verdict.
@@ -117,6 +137,16 @@ impl QueuePreview {
         }
         result
     }
+}
+
+fn create_shortage_question(catalog: &Catalog, shortages: &[(ItemIndex, Shortage)]) -> Question {
+    let goods = shortages.iter().map(|(item, it)| describe_goods(catalog, *item, it.lot.as_ref(), it.quantity));
+    let text = format!(
+        "During an outage, the counter handed over more than the booked stock: {}. Had this delivery arrived by then?",
+        Vec::from_iter(goods).join("; ")
+    );
+    let labels = [("Yes, it was here during the outage", true), ("No, it arrived afterwards", false)];
+    Question::new("shortage", text, labels.map(|(label, it)| Answer::new(label, json!({"precedes_shortage": it}))))
 }
 
 impl EncodedEntry {

@@ -3,7 +3,11 @@
 use serde::{Deserialize, Serialize};
 use slotledger_crypto::{NodeIndex, NodeSet};
 
-use crate::{EncodedEntry, Entry, Fragment, Ledger, admin::AdminMessage, state::ReadinessReport};
+use crate::{
+    EncodedEntry, Entry, Fragment, Ledger,
+    admin::AdminMessage,
+    state::{LivenessCheck, ReadinessReport},
+};
 
 /// The depots that become members together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -30,11 +34,13 @@ impl Ledger {
         })
     }
 
-    /// Returns the entry by which `depot` reports `ready_depots`, unless no wave is joining or it has reported those.
+    /// Returns the entry by which `depot` reports `ready_depots`, if a joining wave lacks those, or a scheduled change of the
+    /// members waits for a report of `depot`.
     pub fn create_readiness_report(&self, depot: NodeIndex, ready_depots: NodeSet) -> Option<EncodedEntry> {
         let is_reported = self.state.get(depot).is_some_and(|ReadinessReport(depots)| depots == ready_depots);
         let fragment = Fragment { index: 0, last_index: 0, data: AdminMessage::Readiness(ready_depots).encode() };
-        let is_needed = !self.committee().joining_depots().is_empty() && !is_reported;
+        let is_needed = !self.committee().joining_depots().is_empty() && !is_reported
+            || self.state.get(()).is_some_and(|check: LivenessCheck| !check.reporters.contains(depot));
         is_needed.then(|| Entry::Admin(fragment).encode().expect("a set of depots fits in a fragment"))
     }
 }

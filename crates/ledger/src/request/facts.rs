@@ -96,6 +96,6 @@ impl EntryRequest {
     /// Removes the answers that every kind takes if it moves stock.
     pub(crate) fn remove_general_answers(&mut self) {
         (self.is_counted, self.counted_sequences, self.uncounted_sequences) = (None, None, None);
-        (self.ignore_later_counts, self.after_sequence) = (false, None);
+        (self.ignore_later_counts, self.after_sequence, self.precedes_shortage) = (false, None, None);
     }
 }

@@ -223,6 +223,9 @@ pub struct EntryRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(maximum = 255)]
     pub earlier_move_count: Option<u8>,
+    /// Whether the goods of a receipt or a confirmation were at the depot when offline handovers exceeded its booked stock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub precedes_shortage: Option<bool>,
     /// Where the goods of a receipt came from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub supplier: Option<String>,
@@ -284,6 +287,7 @@ impl EntryRequest {
             uncounted_sequences: None,
             is_counted_by_receiver: None,
             earlier_move_count: None,
+            precedes_shortage: None,
             supplier: None,
             has_unbooked_documents: None,
             counted_on: None,

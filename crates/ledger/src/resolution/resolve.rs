@@ -46,6 +46,7 @@ impl EntryRequest {
             after_sequence,
             is_counted,
             is_counted_by_receiver,
+            precedes_shortage: self.precedes_shortage,
             counted_sequences: self.counted_sequences.clone(),
             uncounted_sequences: self.uncounted_sequences.clone(),
             ..Self::from_entry(&entry, catalog)

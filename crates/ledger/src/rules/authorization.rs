@@ -6,7 +6,7 @@ use super::Executor;
 use crate::{
     AdminError, Bundle, Date, Operation, OperationResult, Proposal,
     admin::{AdminMessage, KIND_OVERTAKING},
-    state::{Decision, FragmentRecord, ScheduledProposal},
+    state::{Decision, DroppedUndoing, FragmentRecord, ScheduledProposal},
 };
 
 pub(super) const MAX_SCHEDULED_OPERATIONS: usize = 64;
@@ -22,9 +22,9 @@ impl Executor<'_> {
         (self.globals.next_nonce, scheduled.collect(), results)
     }
 
-    /// Applies the operations that take effect at the next height.
+    /// Applies the operations that take effect at the next height, or have waited beyond theirs.
     pub fn apply_scheduled_operations(&mut self) {
-        self.apply_due_operations(self.height + 1, self.height + 1);
+        self.apply_due_operations(if self.has_version_5_rules() { 0 } else { self.height + 1 }, self.height + 1);
     }
 
     /// Applies the operations whose effective date the ledger has reached.
@@ -35,8 +35,23 @@ impl Executor<'_> {
 
     fn apply_due_operations(&mut self, first_height: u64, last_height: u64) {
         let due_ids = (first_height, 0)..=(last_height, u32::MAX);
-        let get_first_due = |executor: &Self| executor.transaction.scan(due_ids.clone()).next();
-        while let Some((id, ScheduledProposal(proposal))) = get_first_due(self) {
+        let mut waiting_nonces = Vec::new();
+        let find_first_due = |executor: &Self, waiting_nonces: &[u64]| {
+            let mut proposals = executor.transaction.scan::<ScheduledProposal>(due_ids.clone());
+            proposals.find(|(_, ScheduledProposal(proposal))| !waiting_nonces.contains(&proposal.nonce))
+        };
+        while let Some((id, ScheduledProposal(proposal))) = find_first_due(self, &waiting_nonces) {
+            // A link key is sealed to the committee that the earlier changes leave.
+            let follows_waiting_one = waiting_nonces.iter().any(|&nonce| {
+                proposal.operation.rotation().is_some()
+                    || self
+                        .find_scheduled_bundle(proposal.nonce)
+                        .is_some_and(|(first_nonce, _)| (first_nonce..proposal.nonce).contains(&nonce))
+            });
+            if follows_waiting_one || self.await_running_quorum(&proposal) {
+                waiting_nonces.push(proposal.nonce);
+                continue;
+            }
             self.delete_scheduled_proposal(id);
             let result = self.apply_due_proposal(&proposal);
             self.record_result(&proposal, result.clone().err());
@@ -164,6 +179,12 @@ impl Executor<'_> {
     }
 
     pub(super) fn record_result(&mut self, proposal: &Proposal, error: Option<AdminError>) {
+        if self.has_version_5_rules() && matches!(proposal.operation, Operation::UndoDepots { .. }) {
+            match error {
+                Some(_) => _ = self.transaction.put(proposal.nonce, &DroppedUndoing),
+                None => self.transaction.delete::<DroppedUndoing>(proposal.nonce),
+            }
+        }
         self.transaction.put(proposal.nonce % RETAINED_RESULT_COUNT, &self.create_result(proposal, error));
     }
 

@@ -56,10 +56,8 @@ impl Executor<'_> {
 
     /// Applies the scheduled `proposal`, unless it belongs to a bundle whose first operation was dropped.
     pub(super) fn apply_due_proposal(&mut self, proposal: &Proposal) -> Result<(), AdminError> {
-        let first_nonces = proposal.nonce.saturating_sub(MAX_BUNDLE_OPERATIONS as u64)..=proposal.nonce;
-        let bundle = (self.transaction.scan::<ScheduledBundle>(first_nonces))
-            .find(|(first_nonce, bundle)| proposal.nonce < first_nonce + bundle.nonce_count);
-        if let Some((first_nonce, ScheduledBundle { is_dropped: true, .. })) = bundle
+        if let Some((first_nonce, ScheduledBundle { is_dropped: true, .. })) =
+            self.find_scheduled_bundle(proposal.nonce)
             && first_nonce != proposal.nonce
         {
             return Err(AdminError::Invalid(format!(
@@ -69,6 +67,13 @@ impl Executor<'_> {
         let result = self.run_atomically(|executor| executor.apply_proposal(proposal));
         self.record_bundle_result(proposal.nonce, result.is_err());
         result
+    }
+
+    /// Returns the scheduled bundle that has the operation `nonce`, with its first nonce.
+    pub(super) fn find_scheduled_bundle(&self, nonce: u64) -> Option<(u64, ScheduledBundle)> {
+        let mut bundles =
+            self.transaction.scan::<ScheduledBundle>(nonce.saturating_sub(MAX_BUNDLE_OPERATIONS as u64)..=nonce);
+        bundles.find(|(first_nonce, bundle)| nonce < first_nonce + bundle.nonce_count)
     }
 
     /// Records the result of the scheduled operation `nonce`, if it is the first of several.

@@ -3,7 +3,7 @@
 use super::{Executor, allowances::CORRECTION_DAYS};
 use crate::{
     AdminError, CardNumber, Date, Item, ItemIndex,
-    state::{CardRecord, FormerLimit, ItemHistory, Usage},
+    state::{AwaitedHorizon, CardRecord, FormerLimit, ItemHistory, Usage},
 };
 
 impl Executor<'_> {
@@ -40,7 +40,13 @@ impl Executor<'_> {
             return;
         }
         self.record_replaced_limit(index, new_item);
+        let (old_item, awaited_horizon) = (&self.catalog.items[usize::from(index)], self.get_awaited_horizon(index));
+        let is_same_period =
+            (old_item.period_days, old_item.period_months) == (new_item.period_days, new_item.period_months);
         self.record_horizon(index);
+        if is_same_period && self.has_version_5_rules() {
+            self.transaction.put(index, &AwaitedHorizon(awaited_horizon));
+        }
         let former_retention = Some(self.get_retention_start(index)..self.globals.date.add_days(CORRECTION_DAYS));
         self.transaction.put(index, &ItemHistory { former_retention, ..self.get_item_history(index) });
         let household_limit = self.catalog.items[usize::from(index)].household_limit;
@@ -58,6 +64,14 @@ impl Executor<'_> {
         let mut history = self.get_item_history(index);
         history.horizon = history.horizon.max(self.get_retention_start(index));
         self.transaction.put(index, &history);
+        if self.transaction.get_size::<AwaitedHorizon>(index) > 0 {
+            self.transaction.delete::<AwaitedHorizon>(index);
+        }
+    }
+
+    /// Returns the date from which no collection of an item is deleted that a silent depot may need.
+    pub(super) fn get_awaited_horizon(&self, index: ItemIndex) -> Date {
+        self.transaction.get(index).map_or_else(|| self.get_item_history(index).horizon, |AwaitedHorizon(date)| date)
     }
 
     /// Returns the limit that an item had before `period_start`, if it has changed since.

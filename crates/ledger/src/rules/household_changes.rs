@@ -177,7 +177,7 @@ impl Executor<'_> {
         }
     }
 
-    fn get_replacement(&self, card: CardNumber) -> Option<Replacement> {
+    pub(crate) fn get_replacement(&self, card: CardNumber) -> Option<Replacement> {
         let (new_card, depot, date) = self.iter_replacements(card).next()?;
         Some(Replacement { new_card, depot, date, origin: self.get_replacement_origin(card) })
     }
@@ -203,7 +203,11 @@ impl Executor<'_> {
         (!chain.is_empty()).then_some(chain)
     }
 
-    fn restore_replacement(&mut self, card: CardNumber, Replacement { new_card, depot, date, origin }: Replacement) {
+    pub(super) fn restore_replacement(
+        &mut self,
+        card: CardNumber,
+        Replacement { new_card, depot, date, origin }: Replacement,
+    ) {
         let Some(mut household) = self.get_household(card) else { return };
         if let HouseholdStatus::Registered { replacement_count, .. } = &mut household.status {
             *replacement_count = replacement_count.saturating_add(1);

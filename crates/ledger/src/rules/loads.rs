@@ -140,10 +140,15 @@ impl Executor<'_> {
         }
     }
 
-    /// Takes `parcel` of `cargo` from the stock of the departed `receiver`, as far as that still holds it.
+    /// Takes `parcel` of `cargo` from the stock of the departed `receiver`, as far as that still holds it. From rule version
+    /// 5 it fails instead, so that no depot's statement lowers another's stock.
     fn remove_departed_load(&mut self, receiver: NodeIndex, cargo: &Cargo, parcel: &Parcel) -> Result<(), Rejection> {
         let (&Cargo { waybill, item, .. }, sender) = (cargo, std::mem::replace(&mut self.depot, receiver));
         let quantity = parcel.quantity.min(self.get_stock(item).get_lot_quantity(parcel.lot_code()));
+        if quantity > 0 && self.has_version_5_rules() {
+            self.depot = sender;
+            return Err(Rejection::LoadAtDepartedDepot(receiver));
+        }
         let parcels = vec![Parcel { quantity, ..parcel.clone() }];
         self.make_count_irreversible(item, parcel.lot_code());
         let result = self.remove_parcels(item, &parcels, create_cause(MovementKind::CountAdjustment, sender, false));

@@ -75,7 +75,9 @@ impl Executor<'_> {
             Operation::ConfirmHouseholds(references) => self.confirm_changes(references)?,
             Operation::RevokeHouseholds(references) => self.revoke_changes(references)?,
             Operation::UndoDepots { depots, since } => self.undo_depots(depots, *since)?,
-            Operation::UndoEntries { depot, first_sequence } => self.undo_entries(*depot, *first_sequence)?,
+            Operation::UndoEntries { depot, first_sequence, kept_collections } => {
+                self.undo_entries(*depot, *first_sequence, kept_collections.as_ref())?
+            }
             Operation::RestoreDatedAllowance { .. } | Operation::SuspendCard { .. } => {
                 self.apply_operation(&operation.to_unconditional())?
             }

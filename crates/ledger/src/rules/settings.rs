@@ -249,17 +249,21 @@ impl Executor<'_> {
             }
             _ => {}
         }
-        self.is_restoring_setting = true;
-        let result = self.apply_operation(&operation);
-        self.is_restoring_setting = false;
-        result?;
+        self.run_as_restoration(|executor| executor.apply_operation(&operation))?;
         if stays_disabled { self.apply_operation(&Operation::SetLateIssues(None)) } else { Ok(()) }
+    }
+
+    fn run_as_restoration<T>(&mut self, restore: impl FnOnce(&mut Self) -> T) -> T {
+        self.is_restoring_setting = true;
+        let result = restore(self);
+        self.is_restoring_setting = false;
+        result
     }
 
     fn unset_setting(&mut self, setting: &Setting) -> Result<(), AdminError> {
         match *setting {
-            Setting::Size(card) => self.unregister_household(card),
-            Setting::HomeDepot(card) => self.clear_home_depot(self.get_card(card))?,
+            Setting::Size(card) => self.run_as_restoration(|executor| executor.unregister_household(card)),
+            Setting::HomeDepot(card) => self.run_as_restoration(|it| it.clear_home_depot(it.get_card(card)))?,
             Setting::RegisterRequired => {
                 self.globals.is_register_required = false;
                 Arc::make_mut(&mut self.settings).is_register_choice_made = false;

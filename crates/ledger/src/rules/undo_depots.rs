@@ -6,10 +6,10 @@ use slotledger_crypto::NodeIndex;
 
 use super::Executor;
 use crate::{
-    AdminError, CardNumber, Date,
+    AdminError, CardNumber, Date, ItemIndex, KeptCollections,
     state::{
-        CardRecord, Charge, DepotRecord, Handover, Household, IssuedLine, ProvisionalChange, RefundedRanges,
-        Replacement, ReplacementChange, ReplacementOrigin, UndoRecord, UndoneEntries, Usage,
+        CardRecord, Charge, DepotRecord, Handover, Household, IssuedLine, RefundedRanges, Replacement,
+        ReplacementChange, ReplacementOrigin, Reversal, ReversedChange, UndoRecord, UndoneEntries, Usage,
     },
 };
 
@@ -20,51 +20,34 @@ struct Scope<'a> {
     since: Date,
 }
 
+/// By present card and item, what stays charged of the first date of a [`Scope`].
+type KeptQuantities = BTreeMap<(CardNumber, ItemIndex), u64>;
+
+/// The cards that a [`Scope`] concerns.
+#[derive(Default)]
+struct AffectedCards {
+    charged_cards: Vec<CardNumber>,
+    replaced_cards: Vec<CardNumber>,
+    /// A card with a recent sum over several depots.
+    mixed_sum_card: Option<CardNumber>,
+}
+
 impl Executor<'_> {
     /// Clears the collections that `depots` booked from `since` on, and returns each household to the card that it had before
     /// them. A replacement stands while another depot's replacement of the new card does, because that depot saw the household.
-    /// It also undoes their provisional changes of the register.
+    /// It also undoes their provisional changes of the register, and their reversals of earlier issues and replacements.
     pub(super) fn undo_depots(&mut self, depots: &[NodeIndex], since: Date) -> Result<(), AdminError> {
         let scope = Scope { depots, since };
-        let (mut charged_cards, mut replaced_cards, mut mixed_sum_card) = (Vec::new(), Vec::new(), None);
-        let mut sums = BTreeMap::new();
-        for (card, record) in self.transaction.scan::<CardRecord>(0..=CardNumber::MAX) {
-            if self.is_replacement_in_scope(scope, card, &record) {
-                replaced_cards.push(card);
-            } else if let Some(household) = self.read_household(record) {
-                sums.extend(self.iter_sum_dates(scope, &household).map(|dates| (dates, card)));
-                if household.usages.iter().any(|usage| self.is_usage_in_scope(scope, usage)) {
-                    charged_cards.push(card);
-                }
-                let is_recent_mixed_sum = |usage: &Usage| {
-                    usage.is_mixed_sum()
-                        && usage.quantity > 0
-                        && self.has_limit(usage.item)
-                        && self.get_booking_date(usage, usage.collection.date) >= since
-                };
-                mixed_sum_card = mixed_sum_card.or(household.usages.iter().any(is_recent_mixed_sum).then_some(card));
-            }
+        let mut reversals = Vec::new();
+        for &depot in depots {
+            reversals.extend(self.take_reversals(depot, |executor, _, it| {
+                executor.settings.correct_recorded_date(it.date, it.epoch) >= since
+            }));
         }
-        self.check_sums_not_split(since, &sums)?;
-        let mut is_changed = !charged_cards.is_empty();
-        for card in charged_cards {
-            if let Some(mut household) = self.get_household(card) {
-                // By item, the first date of a refunded collection.
-                let mut first_dates = BTreeMap::new();
-                for index in 0..household.usages.len() {
-                    let usage = household.usages[index];
-                    if self.is_usage_in_scope(scope, &usage) {
-                        let old_household = household.clone();
-                        household.usages[index].quantity = 0;
-                        let date = self.settings.correct_date(&usage);
-                        self.refund_overdraws([&old_household, &household], usage.item, date);
-                        first_dates.entry(usage.item).and_modify(|it| *it = date.min(*it)).or_insert(date);
-                    }
-                }
-                self.put_household(card, household.clone());
-                first_dates.into_iter().for_each(|(item, date)| self.release_later_overdraws(&household, item, date));
-            }
-        }
+        reversals.retain(|reversal| self.get_target_date(reversal) < since);
+        self.restore_reversed_usages(&reversals);
+        let AffectedCards { charged_cards, mut replaced_cards, mixed_sum_card } = self.find_affected_cards(scope)?;
+        let mut is_changed = self.refund_usages(scope, charged_cards, KeptQuantities::new()) || !reversals.is_empty();
         if self.has_version_3_rules() {
             for &depot in depots {
                 mixed_sum_card.map_or(Ok(()), |card| self.check_undo_log_complete(depot, since, card))?;
@@ -81,44 +64,140 @@ impl Executor<'_> {
             return Err(AdminError::Invalid(format!("depots {depots:?} have changed no household since {since}")));
         }
         replaced_cards.into_iter().for_each(|card| self.withdraw_replacements(card));
+        self.restore_reversed_replacements(&reversals);
         Ok(())
     }
 
-    /// As [`Self::undo_depots`], for exactly the entries of `depot` from `first_sequence` on.
-    pub(super) fn undo_entries(&mut self, depot: NodeIndex, first_sequence: u64) -> Result<(), AdminError> {
-        self.check_undo_log_start(depot, first_sequence)?;
-        let (mut handovers, mut replaced_cards, mut changes) = (Vec::new(), Vec::new(), BTreeMap::new());
-        for (sequence, record) in self.scan_undo_log(depot).filter(|(sequence, _)| *sequence >= first_sequence) {
-            match record {
-                UndoRecord::ReplaceCard { old_card, .. } => {
-                    let is_standing = self.iter_replacements(old_card).next().is_some_and(|(_, it, _)| it == depot)
-                        && self.get_replacement_origin(old_card).sequence == Some(sequence);
-                    replaced_cards.extend(is_standing.then_some(old_card));
+    /// Returns the date on which the target of `reversal` was booked.
+    fn get_target_date(&self, reversal: &Reversal) -> Date {
+        let (date, epoch) = match reversal.change {
+            ReversedChange::Usages { booked_on, .. } => booked_on,
+            ReversedChange::Replacement { replacement, .. } => (replacement.date, replacement.origin.epoch),
+        };
+        self.settings.correct_recorded_date(date, epoch)
+    }
+
+    /// Fails if the first date of `scope` splits a sum.
+    fn find_affected_cards(&self, scope: Scope) -> Result<AffectedCards, AdminError> {
+        let (mut cards, mut sums) = (AffectedCards::default(), BTreeMap::new());
+        for (card, record) in self.transaction.scan::<CardRecord>(0..=CardNumber::MAX) {
+            if self.is_replacement_in_scope(scope, card, &record) {
+                cards.replaced_cards.push(card);
+            } else if let Some(household) = self.read_household(record) {
+                sums.extend(self.iter_sum_dates(scope, &household).map(|dates| (dates, card)));
+                if household.usages.iter().any(|usage| self.is_usage_in_scope(scope, usage)) {
+                    cards.charged_cards.push(card);
                 }
-                UndoRecord::MemberChange { id, .. } => {
-                    changes.extend(self.transaction.get(id).map(|ProvisionalChange(change)| (id, change)));
-                }
-                record => handovers.extend(record.into_handover().filter(|it| it.card.is_some()).zip(Some(sequence))),
+                let is_recent_mixed_sum = |usage: &Usage| {
+                    usage.is_mixed_sum()
+                        && usage.quantity > 0
+                        && self.has_limit(usage.item)
+                        && self.get_booking_date(usage, usage.collection.date) >= scope.since
+                };
+                cards.mixed_sum_card =
+                    cards.mixed_sum_card.or(household.usages.iter().any(is_recent_mixed_sum).then_some(card));
             }
         }
-        let submitting_depot = std::mem::replace(&mut self.depot, depot);
-        handovers.retain(|&(_, sequence)| !self.is_undone(sequence));
-        handovers.iter().rev().for_each(|(handover, sequence)| self.refund_handover(*sequence, handover));
-        self.depot = submitting_depot;
-        if let Some(&(_, last_sequence)) = handovers.last() {
-            let UndoneEntries(mut ranges) = self.transaction.get(depot).unwrap_or_default();
-            ranges.push(first_sequence..last_sequence + 1);
-            self.transaction.put(depot, &UndoneEntries(ranges));
+        self.check_sums_not_split(scope.since, &sums).map(|()| cards)
+    }
+
+    /// Clears the usages of `cards` in `scope`, except for `kept_quantities`. Returns whether any has changed.
+    fn refund_usages(&mut self, scope: Scope, cards: Vec<CardNumber>, mut kept_quantities: KeptQuantities) -> bool {
+        let mut is_changed = false;
+        for card in cards {
+            let Some(mut household) = self.get_household(card) else { continue };
+            // By item, the first date of a refunded collection.
+            let mut first_dates = BTreeMap::new();
+            for index in 0..household.usages.len() {
+                let usage = household.usages[index];
+                if self.is_usage_in_scope(scope, &usage) {
+                    let old_household = household.clone();
+                    let is_first_date = self.get_booking_date(&usage, usage.get_first_date()) <= scope.since;
+                    let kept_quantity = kept_quantities.get_mut(&(card, usage.item)).filter(|_| is_first_date);
+                    let quantity = kept_quantity.as_ref().map_or(0, |quantity| usage.quantity.min(**quantity));
+                    kept_quantity.into_iter().for_each(|kept_quantity| *kept_quantity -= quantity);
+                    household.usages[index].quantity = quantity;
+                    is_changed |= quantity < usage.quantity;
+                    let date = self.settings.correct_date(&usage);
+                    self.refund_overdraws([&old_household, &household], usage.item, date);
+                    first_dates.entry(usage.item).and_modify(|it| *it = date.min(*it)).or_insert(date);
+                }
+            }
+            self.put_household(card, household.clone());
+            first_dates.into_iter().for_each(|(item, date)| self.release_later_overdraws(&household, item, date));
         }
-        let has_marked_card = self.mark_replacements_undone(&mut replaced_cards);
-        if handovers.is_empty() && changes.is_empty() && !has_marked_card && replaced_cards.is_empty() {
+        is_changed
+    }
+
+    /// As [`Self::undo_depots`], for exactly the entries of `depot` from `first_sequence` on. It needs `kept_collections`
+    /// only if the undo log has lost one of those entries.
+    pub(super) fn undo_entries(
+        &mut self,
+        depot: NodeIndex,
+        first_sequence: u64,
+        kept_collections: Option<&KeptCollections>,
+    ) -> Result<(), AdminError> {
+        let mut reversals = self.take_reversals(depot, |_, sequence, _| sequence >= first_sequence);
+        reversals.retain(|reversal| reversal.target_sequence < first_sequence);
+        self.restore_reversed_usages(&reversals);
+        let end_sequence = match (self.check_undo_log_start(depot, first_sequence), kept_collections) {
+            (Ok(()), _) => self.refund_logged_handovers(depot, first_sequence),
+            (Err(_), Some(kept_collections)) => self.refund_unkept_usages(depot, kept_collections)?,
+            (Err(error), None) => return Err(error),
+        };
+        if let Some(end_sequence) = end_sequence {
+            self.transaction.edit::<UndoneEntries>(depot).0.push(first_sequence..end_sequence);
+        }
+        let origins = self.transaction.scan::<ReplacementOrigin>(0..=CardNumber::MAX);
+        let cards = origins.filter(|(_, origin)| origin.sequence >= Some(first_sequence)).map(|(card, _)| card);
+        let mut replaced_cards =
+            Vec::from_iter(cards.filter(|&card| self.get_replacement(card).is_some_and(|it| it.depot == depot)));
+        let mut changes = self.list_depot_changes(&[depot], Date::default());
+        changes.retain(|_, change| change.sequence >= first_sequence);
+        let is_changed = self.mark_replacements_undone(&mut replaced_cards) || end_sequence.is_some();
+        if !is_changed && reversals.is_empty() && changes.is_empty() && replaced_cards.is_empty() {
             return Err(AdminError::Invalid(format!(
                 "depot {depot} has changed no household from its entry {first_sequence} on"
             )));
         }
         self.undo_changes(changes, false);
         replaced_cards.into_iter().for_each(|card| self.withdraw_replacements(card));
+        self.restore_reversed_replacements(&reversals);
         Ok(())
+    }
+
+    /// Refunds the issues in the undo log of `depot` from `first_sequence` on. Returns the sequence number after the last.
+    fn refund_logged_handovers(&mut self, depot: NodeIndex, first_sequence: u64) -> Option<u64> {
+        let submitting_depot = std::mem::replace(&mut self.depot, depot);
+        let records = self.scan_undo_log(depot).filter(|&(it, _)| it >= first_sequence && !self.is_undone(it));
+        let handovers = records.filter_map(|(sequence, record)| Some((sequence, record.into_handover()?)));
+        let handovers = Vec::from_iter(handovers.filter(|(_, handover)| handover.card.is_some()));
+        handovers.iter().rev().for_each(|(sequence, handover)| _ = self.refund_handover(*sequence, handover));
+        self.depot = submitting_depot;
+        handovers.last().map(|(sequence, _)| sequence + 1)
+    }
+
+    /// Refunds what `depot` has booked from the date of `kept_collections` on, except for those. Returns the depot's next
+    /// sequence number, unless nothing has changed.
+    fn refund_unkept_usages(
+        &mut self,
+        depot: NodeIndex,
+        KeptCollections { date, baskets }: &KeptCollections,
+    ) -> Result<Option<u64>, AdminError> {
+        let scope = Scope { depots: &[depot], since: *date };
+        let AffectedCards { charged_cards, mixed_sum_card, .. } = self.find_affected_cards(scope)?;
+        mixed_sum_card.map_or(Ok(()), |card| self.check_undo_log_complete(depot, *date, card))?;
+        let mut kept_quantities = KeptQuantities::new();
+        for basket in baskets {
+            for (card, _) in basket.cards.iter().filter_map(|&card| self.find_former_holder(self.find_card_id(card)?)) {
+                for &(item, quantity) in &basket.lines {
+                    let sum = kept_quantities.entry((card, item)).or_default();
+                    *sum = sum.saturating_add(quantity);
+                }
+            }
+        }
+        let end_sequence = self.scan_undo_log(depot).last().map_or(0, |(sequence, _)| sequence + 1);
+        Ok(self.refund_usages(scope, charged_cards, kept_quantities).then_some(end_sequence))
     }
 
     /// Fails if the undo log of `depot` may have lost a record from `first_sequence` on.
@@ -129,7 +208,7 @@ impl Executor<'_> {
         let oldest_sequence = first_record.map_or(u64::MAX, |(sequence, _)| sequence);
         if has_evicted && oldest_sequence > first_sequence {
             return Err(AdminError::Invalid(format!(
-                "the ledger tells the entries of depot {depot} apart only from its entry {oldest_sequence} on; use --since"
+                "the ledger tells the entries of depot {depot} apart only from its entry {oldest_sequence} on; propose it again"
             )));
         }
         Ok(())

@@ -27,8 +27,9 @@ impl Executor<'_> {
         self.replace_catalog(catalog)
     }
 
-    /// A report that no wave needs any more has no effect.
+    /// A report that no wave or scheduled change needs any more has no effect.
     pub(super) fn record_readiness(&mut self, depots: NodeSet) -> Result<(), AdminError> {
+        self.record_liveness();
         // A report in the block of a rotation may be about a key that the rotation has replaced.
         let is_outdated = self.link_key.as_ref().is_some_and(|record| record.height == self.height);
         if !self.committee.joining_depots().is_empty() && !is_outdated {

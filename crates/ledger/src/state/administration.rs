@@ -36,6 +36,19 @@ pub(crate) struct SignedBasis {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct UndoneEntries(pub Vec<std::ops::Range<u64>>);
 
+/// The scheduled `undo_depots` with this nonce failed when it was last due. That may depend on collections, which a
+/// [`crate::RegisterHistory`] lacks. It exists from rule version 5, and outlasts the operation's result.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct DroppedUndoing;
+
+/// It exists while a scheduled change of the members is due, and waits for a quorum of the resulting committee.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LivenessCheck {
+    /// The members that have sent a readiness report since `start_height`.
+    pub reporters: slotledger_crypto::NodeSet,
+    pub start_height: u64,
+}
+
 /// The officers' names by index. An officer beyond the list, or with an empty name, has none.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct OfficerNames(pub Vec<String>);

@@ -15,8 +15,19 @@ pub(crate) struct ChangeAcceptance(pub Date);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct FormerHome {
     pub notice: Notice,
-    pub epoch: u32,
+    /// The last date on which it was the home, and the number of date corrections before that. It is absent if only a wrong
+    /// date has made it the home.
+    pub last_date: Option<(Date, u32)>,
 }
+
+/// The [`super::ItemHistory::horizon`] of this item, without the changes of its limit alone. Those delete no collection
+/// that is kept for a silent depot.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AwaitedHorizon(pub Date);
+
+/// The date of the last move of the household with this first card that the state no longer has.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ExpiredMove(pub Date);
 
 /// The officers' last changes of the size of the household with this first card, oldest first.
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -105,6 +105,11 @@ impl Usage {
         })
     }
 
+    /// Returns whether the usage differs from `other` at most in its quantity.
+    pub fn has_same_key(&self, other: &Self) -> bool {
+        Self { quantity: other.quantity, ..*self } == *other
+    }
+
     /// Returns the days from the first to the last collection of a sum, or 0 if they are unknown.
     pub fn get_span_days(&self) -> u16 {
         self.ordinal.map_or(0, |ordinal| (ordinal >> u16::BITS) as u16)

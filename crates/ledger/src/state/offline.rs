@@ -132,4 +132,6 @@ pub(crate) struct Shortage {
     pub sequence: u64,
     /// The greatest height at which the counter has accepted one of them.
     pub base_height: u32,
+    /// The latest date on which one of them was booked.
+    pub booked_on: Date,
 }

@@ -128,4 +128,10 @@ define_tables! {
     RetractedLots: (NodeIndex, ItemIndex),
     WorkDebt,
     CountedLotCount: NodeIndex,
+    Reversal: (NodeIndex, u64),
+    ReversalLog: NodeIndex,
+    DroppedUndoing: u64,
+    AwaitedHorizon: ItemIndex,
+    ExpiredMove: CardNumber,
+    LivenessCheck: (),
 }

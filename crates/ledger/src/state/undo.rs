@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use slotledger_crypto::NodeIndex;
 
-use super::{ChangeId, Lot, Parcel, Shipment, sum_quantities};
+use super::{ChangeId, ClearedUsages, Lot, Parcel, Replacement, Shipment, sum_quantities};
 use crate::{
     CardNumber, Collection, Date, DecodeError, ItemIndex,
     fields::{FieldReader, FieldWriter},
@@ -87,6 +87,38 @@ impl UndoRecord {
         };
         lines.into_iter().filter(|(other, _)| *other == item).flat_map(|(_, parcels)| parcels).collect()
     }
+}
+
+/// What the reversal with this depot and sequence number has taken from a household. It exists from rule version 5.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Reversal {
+    pub target_sequence: u64,
+    /// The date of the reversal, and the number of date corrections before it.
+    pub date: Date,
+    pub epoch: u32,
+    pub change: ReversedChange,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ReversedChange {
+    /// The refunded parts of the usages of the household with `first_card`, and the date and epoch of their booking.
+    Usages {
+        first_card: CardNumber,
+        booked_on: (Date, u32),
+        usages: ClearedUsages,
+    },
+    Replacement {
+        old_card: CardNumber,
+        replacement: Replacement,
+    },
+}
+
+/// Bounds the [`Reversal`] records of the depot with this identifier.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReversalLog {
+    pub record_count: u32,
+    /// The sequence number of the last reversal that found room below the bound.
+    pub last_sequence: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use rand::{Rng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, create_reverse};
 
 pub const ITEMS: [&str; 4] = ["rice", "beans", "oil", "kerosene"];
 pub const CARDS: [u64; 2] = [1, 2];
@@ -20,19 +20,31 @@ pub struct Handover {
     pub booking_day: u16,
 }
 
+impl Handover {
+    /// Stands for the sequence number of a handover whose reversal officers have undone.
+    pub const IRREVERSIBLE_SEQUENCE: u64 = u64::MAX;
+}
+
 pub struct Collections {
     household_limits: [u64; 4],
     period_days: [u16; 4],
     /// Those that are booked and not reversed.
     pub handovers: Vec<Handover>,
+    /// Each with the day of its reversal.
+    pub reversed_handovers: Vec<(Handover, u16)>,
     /// The numbers of applied and of rejected operations that need past collections.
     pub operation_counts: [usize; 2],
 }
 
 impl Collections {
     pub fn new(fixture: &mut Fixture, household_limits: [u64; 4]) -> Self {
-        let mut collections =
-            Self { household_limits, period_days: [0; 4], handovers: Vec::new(), operation_counts: [0; 2] };
+        let mut collections = Self {
+            household_limits,
+            period_days: [0; 4],
+            handovers: Vec::new(),
+            reversed_handovers: Vec::new(),
+            operation_counts: [0; 2],
+        };
         (0..ITEMS.len()).for_each(|item| collections.set_period(fixture, item, 30));
         collections
     }
@@ -59,8 +71,21 @@ impl Collections {
         let (depot, since) = (rng.random_range(0..3), today.saturating_sub(rng.random_range(0..20)));
         let operation = json!({"undo_depots": {"depots": [depot], "since": fixture.get_date(since)}});
         if self.submit_operation(fixture, operation) {
+            let restored_handovers =
+                self.reversed_handovers.extract_if(.., |(it, day)| it.depot == depot && *day >= since);
+            let sequence = Handover::IRREVERSIBLE_SEQUENCE;
+            self.handovers.extend(restored_handovers.map(|(handover, _)| Handover { sequence, ..handover }));
             let handovers = self.handovers.iter_mut().filter(|it| it.depot == depot && it.booking_day >= since);
             handovers.for_each(|handover| handover.quantities = [0; 4]);
+        }
+    }
+
+    pub fn reverse_handover(&mut self, fixture: &mut Fixture, index: usize, today: u16) {
+        let Handover { depot, sequence, .. } = self.handovers[index];
+        if sequence != Handover::IRREVERSIBLE_SEQUENCE {
+            fixture.assert_applied(depot, create_reverse(sequence));
+            let handover = self.handovers.remove(index);
+            self.reversed_handovers.extend((fixture.ledger.rule_version() >= 5).then_some((handover, today)));
         }
     }
 

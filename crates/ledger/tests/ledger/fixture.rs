@@ -280,6 +280,17 @@ impl Fixture {
         self.report_date(depots, &self.get_date(day_index).to_string());
     }
 
+    /// Commits the readiness reports that the nodes of `depots` would generate, if there are any.
+    pub fn report_liveness(&mut self, depots: impl IntoIterator<Item = NodeIndex>) {
+        let members = depots.into_iter().filter(|&depot| self.ledger.committee().members().contains(depot));
+        let create_report =
+            |depot| Some((depot, self.ledger.create_readiness_report(depot, Default::default())?.decode()));
+        let entries = Vec::from_iter(members.filter_map(create_report));
+        if !entries.is_empty() {
+            self.commit_entries(entries);
+        }
+    }
+
     /// Commits two boot entries of each depot, because its first one is no restart.
     pub fn restart_depots(&mut self) {
         self.commit_entries(

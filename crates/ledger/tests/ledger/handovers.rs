@@ -392,6 +392,47 @@ fn collections_wait_for_a_home_depot_that_is_silent_for_months() {
     assert_eq!(valley.list_remaining("rice", [2]), [60]);
 }
 
+/// Advances the date over `day_indexes` without any entry of the home depot.
+fn advance_days_without_home(valley: &mut Valley, day_indexes: std::ops::RangeInclusive<u16>) {
+    day_indexes.for_each(|index| valley.fixture.report_date(1..7, &valley.fixture.get_date(index).to_string()));
+}
+
+/// After `prepare`, card 2 collects twice on `day_index`, once offline. That entry commits 200 days later, after `interfere`.
+fn assert_late_excess_deducted(day_index: u16, prepare: impl FnOnce(&mut Valley), interfere: impl FnOnce(&mut Valley)) {
+    let mut valley = create_valley();
+    valley.enable_offline_counter("any_depot");
+    prepare(&mut valley);
+    valley.queue_offline_issue(day_index, create_issue(2, 100));
+    valley.apply_request(OTHER_DEPOT, create_issue(2, 100));
+    advance_days_without_home(&mut valley, day_index + 1..=day_index + 200);
+    valley.apply_request(OTHER_DEPOT, create_issue(2, 10));
+    interfere(&mut valley);
+    assert_eq!(list_markers(&valley.commit_queue(HOME_DEPOT)), [MovementKind::OverAllowance]);
+}
+
+#[test]
+fn handover_of_a_depot_that_had_no_entry_for_months_before_its_outage_is_checked() {
+    assert_late_excess_deducted(70, |valley| advance_days_without_home(valley, 1..=70), |_| ());
+}
+
+#[test]
+fn handover_that_is_booked_months_after_a_change_of_the_limit_is_checked() {
+    let operation = json!({"update": {"set_ration": {"item": "rice", "household_limit": 60}}});
+    assert_late_excess_deducted(0, |_| (), |valley| valley.fixture.apply_operation(operation));
+}
+
+#[test]
+fn late_handover_to_a_household_that_was_split_in_an_earlier_period_is_checked() {
+    let prepare = |valley: &mut Valley| {
+        valley.update_card(2, json!({"size": 3}));
+        valley.apply_request(HOME_DEPOT, create_split(2, 3, 1));
+        let changes = [json!({"id": 0, "household": 3, "size": 1, "source": 2})];
+        valley.fixture.apply_operation(json!({"confirm_households": changes}));
+        (0..40).for_each(|_| valley.fixture.advance_days(1));
+    };
+    assert_late_excess_deducted(40, prepare, |_| ());
+}
+
 #[test]
 fn offline_counter_serves_a_household_whose_scheduled_size_is_smaller() {
     let mut valley = create_valley();
@@ -543,7 +584,6 @@ fn moved_household_collects_while_its_former_home_is_silent() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a registration that a wrong date applied early admits paper")]
 fn paper_is_rejected_on_a_card_that_only_a_wrong_date_has_registered() {
     let mut valley = create_valley();
     let households = [json!({"card": 3, "size": 2, "home_depot": HOME_DEPOT})];
@@ -552,6 +592,5 @@ fn paper_is_rejected_on_a_card_that_only_a_wrong_date_has_registered() {
     valley.fixture.set_day(200);
     valley.fixture.set_day(1);
     valley.queue_request(HOME_DEPOT, valley.create_paper_issue(3, 50, 0));
-    let code = valley.commit_last_entry(HOME_DEPOT);
-    assert_eq!(code, "unregistered_card", "known bug: a registration that a wrong date applied early admits paper");
+    assert_eq!(valley.commit_last_entry(HOME_DEPOT), "unregistered_card");
 }

@@ -8,7 +8,11 @@ use crate::{
 };
 
 fn create_valley() -> Valley {
-    let mut valley = Valley::new();
+    create_valley_with_rules(slotledger_ledger::RULE_VERSION)
+}
+
+fn create_valley_with_rules(rule_version: u32) -> Valley {
+    let mut valley = Valley::with_rule_version(rule_version);
     valley.apply_request(1, create_transfer(500, 0));
     valley
 }
@@ -203,9 +207,9 @@ fn tries_with_and_without_an_answer_have_one_content() {
 }
 
 #[test]
-fn sender_takes_back_a_load_that_a_departed_receiver_has_counted() {
+fn sender_takes_back_a_load_that_a_departed_receiver_has_counted_under_rule_version_4() {
     for request in list_senders_requests() {
-        let mut valley = create_valley();
+        let mut valley = create_valley_with_rules(4);
         valley.apply_request(0, create_open_count(100_500));
         valley.fixture.suspend_depots(&[0]).unwrap();
         let senders_count = merge_fields(create_count(99_490), valley.open_sheet(1));
@@ -222,8 +226,8 @@ fn sender_takes_back_a_load_that_a_departed_receiver_has_counted() {
 }
 
 #[test]
-fn departed_receiver_loses_only_the_lines_that_it_has_counted() {
-    let mut valley = Valley::new();
+fn departed_receiver_loses_only_the_lines_that_it_has_counted_under_rule_version_4() {
+    let mut valley = Valley::with_rule_version(4);
     let beans = valley.fixture.get_stock(0, "beans");
     let lines = json!([{"item": "rice", "quantity": 500}, {"item": "beans", "quantity": 30}]);
     valley.apply_request(1, json!({"kind": "transfer", "counterparty": 0, "lines": lines}));
@@ -239,7 +243,7 @@ fn departed_receiver_loses_only_the_lines_that_it_has_counted() {
 
 #[test]
 fn sender_changes_no_stock_of_a_receiver_that_has_resumed_or_was_moved() {
-    let mut valley = create_valley();
+    let mut valley = create_valley_with_rules(4);
     valley.apply_request(0, create_open_count(100_500));
     valley.fixture.suspend_depots(&[0]).unwrap();
     valley.queue_request(1, valley.add_answer(1, create_reverse(0), "counted_by_receiver", 0));
@@ -334,14 +338,20 @@ fn return_of_a_remainder_asks_behind_the_senders_count() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a sender's false answer lowers a departed depot's stock")]
 fn false_answer_of_a_sender_leaves_the_stock_of_a_departed_receiver() {
-    let mut valley = create_valley();
+    // A hostile node does not refuse the answer, as no node does under rule version 4.
+    let mut valley = create_valley_with_rules(4);
     // The load has never arrived.
     valley.apply_request(0, create_open_count(100_000));
     valley.fixture.suspend_depots(&[0]).unwrap();
-    valley.apply_request(1, valley.add_answer(1, create_reverse(0), "counted_by_receiver", 0));
-    assert_eq!(valley.get_rice(0), 100_000, "known bug: a sender's false answer lowers a departed depot's stock");
+    let request = valley.add_answer(1, create_reverse(0), "counted_by_receiver", 0);
+    let entry = valley.prepare_entry(1, &request).unwrap();
+    valley.fixture.announce_latest_rules();
+    assert_eq!(valley.get_refusal(1, &request), "load_at_departed_depot");
+    valley.queue_entry(1, entry);
+    assert_eq!((valley.commit_last_entry(1), valley.get_rice(0)), ("load_at_departed_depot", 100_000));
+    valley.apply_request(1, valley.add_answer(1, create_reverse(0), "counted_by_receiver", 1));
+    assert_eq!([0, 1].map(|depot| valley.get_rice(depot)), [100_000; 2]);
 }
 
 #[test]

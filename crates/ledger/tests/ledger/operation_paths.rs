@@ -3,8 +3,8 @@
 use serde_json::{Value, json};
 use slotledger_crypto::{LinkKey, NodeIndex};
 use slotledger_ledger::{
-    Bundle, Card, ChangeReference, DepotWeight, Ledger, LinkKeyRotation, NewDepot, Operation, OperationResult,
-    Proposal, ProvenKey, RULE_VERSION,
+    Bundle, Card, ChangeReference, DepotWeight, KeptBasket, KeptCollections, Ledger, LinkKeyRotation, NewDepot,
+    Operation, OperationResult, Proposal, ProvenKey, RULE_VERSION,
 };
 use strum::VariantNames;
 
@@ -53,6 +53,7 @@ impl Fixture {
                 while self.ledger.height() < bundle.effective_height {
                     self.commit_entries([]);
                 }
+                self.report_liveness(0..7);
                 result
             }
         };
@@ -393,8 +394,10 @@ fn play_theft(fixture: &mut Fixture, theft_count: u64) -> u64 {
 fn undoing_by_entry_number_spares_the_honest_entries_of_that_date() {
     let mut fixture = create_used_ledger();
     let first_sequence = play_theft(&mut fixture, 2);
-    fixture.submit_operation(Operation::UndoEntries { depot: 1, first_sequence }).unwrap();
-    assert!(fixture.submit_operation(Operation::UndoEntries { depot: 1, first_sequence }).is_err());
+    fixture.submit_operation(Operation::UndoEntries { depot: 1, first_sequence, kept_collections: None }).unwrap();
+    assert!(
+        fixture.submit_operation(Operation::UndoEntries { depot: 1, first_sequence, kept_collections: None }).is_err()
+    );
     // The goods never left, and their reversal must not return the honest 30 kg.
     fixture.assert_applied(1, create_reverse(first_sequence));
     assert_eq!([1, 3, 1000].map(|card| fixture.get_rice_allowance(card).remaining), [0, 70, 50]);
@@ -403,24 +406,103 @@ fn undoing_by_entry_number_spares_the_honest_entries_of_that_date() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug: reversal by a thief is not undone")]
-fn undoing_charges_the_honest_issue_that_the_thief_has_reversed() {
-    let mut fixture = create_used_ledger();
-    let honest_sequence = fixture.assert_applied(2, create_issue(3, 100));
-    let first_sequence = fixture.assert_applied(2, create_reverse(honest_sequence));
-    fixture.assert_applied(2, create_issue(22, 100));
-    fixture.submit_operation(Operation::UndoEntries { depot: 2, first_sequence }).unwrap();
-    assert_eq!(fixture.get_rice_allowance(22).remaining, 100);
-    assert_eq!(fixture.get_rice_allowance(3).remaining, 0, "known bug: reversal by a thief is not undone");
+/// Returns the undoing of depot 1 from `first_sequence` on, by that number and by today's date.
+fn list_undoings(fixture: &Fixture, first_sequence: u64) -> [Operation; 2] {
+    [
+        Operation::UndoEntries { depot: 1, first_sequence, kept_collections: None },
+        Operation::UndoDepots { depots: vec![1], since: fixture.ledger.date() },
+    ]
 }
 
 #[test]
-#[should_panic(expected = "known bug: long theft is undone only by date")]
+fn undoing_charges_the_honest_issue_that_the_thief_has_reversed() {
+    let mut fixture = create_used_ledger();
+    let honest_sequence = fixture.assert_applied(1, create_issue(3, 100));
+    let mistaken_sequence = fixture.assert_applied(1, create_issue(9, 150));
+    fixture.assert_applied(1, create_reverse(mistaken_sequence));
+    fixture.advance_days(1);
+    let first_sequence = fixture.assert_applied(1, create_reverse(honest_sequence));
+    fixture.assert_applied(1, create_issue(3, 40));
+    let false_sequence = fixture.assert_applied(1, create_issue(22, 100));
+    fixture.assert_applied(1, create_reverse(false_sequence));
+    // The household uses a part of what the thief has freed.
+    fixture.assert_applied(2, create_issue(3, 25));
+    for operation in list_undoings(&fixture, first_sequence) {
+        let mut fixture = fixture.clone();
+        fixture.submit_operation(operation.clone()).unwrap();
+        assert!(fixture.submit_operation(operation).is_err());
+        assert_eq!([3, 9, 22].map(|card| fixture.get_rice_allowance(card).remaining), [0, 150, 100]);
+        fixture.advance_days(10);
+        assert_eq!(fixture.get_rice_allowance(3).remaining, 75);
+    }
+}
+
+#[test]
+fn undoing_blocks_the_lost_cards_whose_replacements_the_thief_has_reversed() {
+    let mut fixture = create_used_ledger();
+    let create_replacement = |card, new_card| json!({"kind": "replace_card", "household": card, "new_card": new_card});
+    let sequences = [(3, 33), (33, 333)].map(|(card, it)| fixture.assert_applied(1, create_replacement(card, it)));
+    fixture.advance_days(1);
+    let first_sequence = fixture.assert_applied(1, create_reverse(sequences[1]));
+    fixture.assert_applied(1, create_reverse(sequences[0]));
+    fixture.assert_applied(1, create_replacement(3, 666));
+    for operation in list_undoings(&fixture, first_sequence) {
+        let mut fixture = fixture.clone();
+        fixture.submit_operation(operation).unwrap();
+        let is_served = |card| fixture.submit_request(0, create_issue(card, 1)).outcomes[0].is_applied();
+        assert_eq!([3, 33, 666, 333].map(is_served), [false, false, false, true]);
+    }
+}
+
+#[test]
+fn reversals_of_the_thiefs_own_issues_displace_no_honest_one() {
+    let mut fixture = create_used_ledger();
+    let honest_sequence = fixture.assert_applied(1, create_issue(3, 100));
+    let requests = (0..600).flat_map(|index| [create_issue(22, 1), create_reverse(honest_sequence + 1 + 2 * index)]);
+    let entries = Vec::from_iter(requests.map(|request| (1, fixture.resolve_request(request).decode())));
+    assert_eq!(crate::fixture::count_applied(&fixture.commit_entries(entries)), 1200);
+    fixture.assert_applied(1, create_reverse(honest_sequence));
+    let [operation, _] = list_undoings(&fixture, honest_sequence + 1);
+    fixture.submit_operation(operation).unwrap();
+    assert_eq!([3, 22].map(|card| fixture.get_rice_allowance(card).remaining), [0, 100]);
+}
+
+#[test]
 fn undoing_by_entry_number_reaches_beyond_2000_entries() {
     let mut fixture = create_used_ledger();
     let first_sequence = play_theft(&mut fixture, 3000);
-    let result = fixture.submit_operation(Operation::UndoEntries { depot: 1, first_sequence });
-    assert!(result.as_ref().err().is_none_or(|error| error.ends_with("use --since")), "{result:?}");
-    assert!(result.is_ok(), "known bug: long theft is undone only by date");
+    let [operation, _] = list_undoings(&fixture, first_sequence);
+    assert!(fixture.submit_operation(operation).unwrap_err().ends_with("propose it again"));
+    let rice = fixture.ledger.catalog().find_item("rice").unwrap();
+    let create_basket =
+        |(card, quantity)| KeptBasket { lines: vec![(rice, quantity)], cards: vec![Card::Number(card)] };
+    let baskets = [(1, 100), (3, 30)].map(create_basket).into();
+    let kept_collections = Some(KeptCollections { date: fixture.ledger.date(), baskets });
+    fixture.submit_operation(Operation::UndoEntries { depot: 1, first_sequence, kept_collections }).unwrap();
+    assert_eq!([1, 3, 1000, 3999].map(|card| fixture.get_rice_allowance(card).remaining), [0, 70, 50, 50]);
+    for (card, is_served) in [(2, false), (22, true), (222, false), (9, true), (8, false)] {
+        assert_eq!(fixture.submit_request(0, create_issue(card, 1)).outcomes[0].is_applied(), is_served, "card {card}");
+    }
+}
+
+#[test]
+fn scheduled_suspension_waits_with_its_bundle_for_a_running_quorum() {
+    let mut fixture = Fixture::new();
+    let rotation = seal_link_key(&fixture.ledger.committee().suspend_depots(&[5, 6]).unwrap());
+    let suspension = Operation::SuspendDepots { depots: vec![5, 6], rotation };
+    let effective_height = Proposal::encode_effective_date(fixture.get_date(1));
+    let operations = json!([suspension, {"set_register_required": true}]);
+    let bundle = Bundle { effective_height, ..fixture.create_bundle(operations) };
+    fixture.submit_message(0, &fixture.sign_bundle(&bundle)).unwrap();
+    fixture.schedule_operation(1, json!({"set_ration": {"item": "rice", "household_limit": 40, "period_days": 30}}));
+    fixture.advance_days(1);
+    fixture.report_liveness([0, 1, 2, 5, 6]);
+    assert_eq!((fixture.ledger.committee().members().len(), fixture.ledger.get_admin_view().scheduled.len()), (7, 2));
+    // The first reporters may have stopped during these blocks.
+    (0..300).for_each(|_| _ = fixture.assert_applied(0, json!({"kind": "receive", "item": "rice", "quantity": 1})));
+    fixture.report_liveness([3]);
+    assert_eq!(fixture.ledger.committee().members().len(), 7);
+    fixture.report_liveness([0, 1, 2]);
+    assert_eq!((fixture.ledger.committee().members().len(), fixture.ledger.get_admin_view().scheduled.len()), (5, 0));
+    assert_eq!(fixture.ledger.create_readiness_report(4, Default::default()), None);
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::{
     collections::{CARDS, Collections, Handover, ITEMS},
-    fixture::{Fixture, create_reverse, list_seeds},
+    fixture::{Fixture, list_seeds},
 };
 
 /// So high that no issue is rejected, and no wrong date allows an advance.
@@ -43,9 +43,8 @@ impl Simulation {
                 self.collections.restore_allowance(&mut self.fixture, &mut self.rng, item, self.today)
             }
             13..16 if !self.collections.handovers.is_empty() => {
-                let handovers = &mut self.collections.handovers;
-                let Handover { depot, sequence, .. } = handovers.remove(self.rng.random_range(0..handovers.len()));
-                self.fixture.assert_applied(depot, create_reverse(sequence));
+                let index = self.rng.random_range(0..self.collections.handovers.len());
+                self.collections.reverse_handover(&mut self.fixture, index, self.today);
             }
             16 => {
                 let day = self.today.saturating_sub(self.rng.random_range(0..10));

@@ -70,6 +70,9 @@ pub struct Answers {
     /// How many of the splits and merges in question preceded the handover on LINE, as the question prints it
     #[arg(long, value_name = "LINE=NUMBER,...", value_delimiter = ',', value_parser = parse_pair)]
     pub earlier_move_counts: Vec<(u64, u64)>,
+    /// Whether the deliveries in question were here when offline handovers exceeded the booked stock
+    #[arg(long, value_name = "true|false")]
+    pub precedes_shortage: Option<bool>,
     /// The answer to the question for today's date, as that question prints it
     #[arg(long, value_name = "TEXT")]
     pub current_date: Option<String>,

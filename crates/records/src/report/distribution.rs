@@ -56,7 +56,8 @@ struct Handover {
 
 enum Record {
     Handover(Handover),
-    Reversal(EntryKey),
+    /// The target, and whether officers have undone the reversal.
+    Reversal(EntryKey, bool),
 }
 
 #[derive(Default)]
@@ -129,7 +130,9 @@ fn list_handovers(
         if entry.movements.is_empty() {
             return;
         }
-        records.extend(entry.get_target_key().map(Record::Reversal));
+        records.extend(
+            entry.get_target_key().map(|key| Record::Reversal(key, history.find_covering_nonce(entry).is_some())),
+        );
         let Some(beneficiary) = entry.entry.get_beneficiary().filter(|_| history.find_undoing_nonce(entry).is_none())
         else {
             return;
@@ -158,18 +161,18 @@ fn list_handovers(
         });
         records.extend(handovers.map(Record::Handover));
     };
-    let (mut handovers, mut reversed_keys) = (Vec::new(), FxHashSet::default());
+    let (mut handovers, mut reversals) = (Vec::new(), FxHashMap::default());
     let add_records = |records: Vec<Record>| {
         for record in records {
             match record {
                 Record::Handover(handover) => handovers.push(handover),
-                Record::Reversal(key) => reversed_keys.extend([key]),
+                Record::Reversal(key, is_undone) => reversals.extend([(key, is_undone)]),
             }
         }
         Ok::<_, ArchiveError>(())
     };
     scanner.for_each_chunk(segment_indexes, None, read_records, add_records)?;
-    handovers.retain(|handover| !reversed_keys.contains(&handover.key));
+    handovers.retain(|it| reversals.get(&it.key).is_none_or(|&is_undone| is_undone && it.household.is_some()));
     Ok(handovers)
 }
 

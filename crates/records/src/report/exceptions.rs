@@ -16,6 +16,7 @@ use slotledger_ledger::{
 use super::{
     fields::{EntryPosition, Goods, Parties},
     movement_dates::{MovementDates, is_reclassification, may_be_reversal},
+    offline_rejections::list_rejected_offline_entries,
     operations::History,
     period::{Month, MonthReport, Period},
     scan::{CommittedEntry, EntryKey, Scanner, may_have_event},
@@ -45,6 +46,7 @@ pub enum ExceptionKind {
     LotHold,
     OfflineIssue,
     UndoneIssue,
+    RejectedOfflineEntry,
 }
 
 /// One exception, or one item and lot of it.
@@ -109,11 +111,15 @@ pub fn build_exception_report(
     let dates = MovementDates::read(&scanner, period.get_segment_indexes(), |_| true)?;
     let classifier =
         Classifier { ledger: &scanner.ledger, history: History::read(&scanner)?, dates, describe_proposal };
+    let rejected_times = list_rejected_offline_entries(&scanner, period.get_segment_indexes())?;
     let mut rows = scanner.collect(period.get_segment_indexes(), None, |entry, rows| {
         let has_depot = |depot| depot == entry.depot || entry.movements.iter().any(|it| it.depot == depot);
         if entry.is_applied && depot.is_none_or(has_depot) {
             classifier.add_rows(entry, rows);
             classifier.add_reclassification_rows(entry, rows);
+        } else if depot.is_none_or(has_depot) && rejected_times.contains(&(entry.position.height, entry.position.index))
+        {
+            classifier.add_rejection_rows(entry, rows);
         }
     })?;
     let get_target_key = |row: &ExceptionRow| Some((row.parties.depot, row.target_sequence?));
@@ -272,6 +278,32 @@ impl Classifier<'_> {
                 amount: amount.map(|(item, quantity)| (item, if is_undone_loss { 0 } else { quantity })),
             });
         }
+    }
+
+    /// Adds a row for each line of the rejected offline `entry`, whose goods have moved although the stock omits that.
+    fn add_rejection_rows(&self, entry: &CommittedEntry, rows: &mut Vec<ExceptionRow>) {
+        let (catalog, (request, submitted_by)) = (self.ledger.catalog(), entry.describe(self.ledger));
+        let mut parties = Parties::new(catalog, entry.depot, request.counterparty);
+        parties.set_beneficiary(&request);
+        let mut lines = Vec::from_iter(entry.entry.get_lines().iter().map(Some));
+        lines.resize(lines.len().max(1), None);
+        rows.extend(lines.into_iter().map(|line| ExceptionRow {
+            exception: ExceptionKind::RejectedOfflineEntry,
+            position: entry.position,
+            sequence: (entry.get_sequence)(),
+            parties: parties.clone(),
+            goods: line.map(|line| Goods::new(catalog, line.item, line.quantity)),
+            lot: line.and_then(|line| line.lot.clone()),
+            reason: request.reason_code,
+            issued_on: request.issued_on,
+            detail: Some(format!("the ledger has not booked this {}", request.kind)),
+            submitted_by: submitted_by.clone(),
+            target_sequence: None,
+            reversed_by: None,
+            reversed_by_operation: None,
+            occurred_on: self.get_occurred_on(entry, None),
+            amount: line.map(|line| (line.item, line.quantity.into())),
+        }));
     }
 
     /// Adds a row for each change that `entry` makes to the difference of an earlier count.

@@ -7,6 +7,7 @@ mod fields;
 mod handover_times;
 mod monthly;
 mod movement_dates;
+mod offline_rejections;
 mod operations;
 mod period;
 mod recall;

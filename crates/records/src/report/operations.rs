@@ -6,7 +6,7 @@ use std::{
 };
 
 use slotledger_ledger::{
-    Beneficiary, CardNumber, Date, Entry, EntryTime, HouseholdState, Ledger, Operation, OperationLog, Proposal,
+    Authorization, Beneficiary, CardNumber, Date, Entry, EntryTime, HouseholdState, Operation, OperationLog, Proposal,
     RegisterEntry, RegisterHistory, Reverse,
 };
 
@@ -26,13 +26,6 @@ pub(super) struct History {
     /// For each segment, its first height and its corrected date.
     dates: Vec<(u64, Date)>,
     moves: HouseholdMoves,
-}
-
-/// Returns false if `ledger` still has `proposal` scheduled, or records that it failed.
-fn has_taken_effect(proposal: &Proposal, ledger: &Ledger) -> bool {
-    let view = ledger.get_admin_view();
-    view.scheduled.iter().all(|it| it.nonce != proposal.nonce)
-        && view.results.iter().all(|it| it.nonce != proposal.nonce || it.error.is_none())
 }
 
 impl History {
@@ -75,30 +68,35 @@ impl History {
         let first_heights = segments.iter().map(|segment| segment.first_height);
         let dates = Vec::from_iter(first_heights.zip(list_corrected_dates(scanner.archive)?));
         let register = RegisterHistory::new(scanner.archive.genesis(), &entries, scanner.ledger.height());
-        let mut undoings = Vec::new();
-        for (&time, proposals) in &proposals {
-            let is_undoing = |proposal: &&Proposal| {
-                matches!(proposal.operation, Operation::UndoDepots { .. } | Operation::UndoEntries { .. })
-                    && has_taken_effect(proposal, &scanner.ledger)
-            };
-            undoings.extend(proposals.iter().filter(is_undoing).map(|proposal| (time, proposal.clone())));
+        let (scheduled_proposals, mut undoings) = (scanner.ledger.get_admin_view().scheduled, Vec::new());
+        let is_undoing = |proposal: &&Proposal| {
+            matches!(proposal.operation, Operation::UndoDepots { .. } | Operation::UndoEntries { .. })
+                && scheduled_proposals.iter().all(|it| it.nonce != proposal.nonce)
+        };
+        for RegisterEntry { time, authorization, .. } in &entries {
+            let proposals = authorization.iter().flat_map(Authorization::iter_standing_proposals);
+            undoings.extend(proposals.filter(is_undoing).map(|proposal| (*time, proposal.clone())));
         }
-        undoings.sort_by_key(|(time, _)| *time);
         let moves = HouseholdMoves::read(scanner, &register.list_moves(), &dates)?;
         Ok(Self { register, moves, proposals, undoings, dates })
     }
 
     /// Returns the nonce of the officers' operation that undid `entry`, if that changed a household or issued to one.
     pub fn find_undoing_nonce(&self, entry: &CommittedEntry) -> Option<u64> {
+        match entry.entry.get_beneficiary() {
+            Some(Beneficiary::Household(_)) => self.find_covering_nonce(entry),
+            _ => self.register.find_undoing_nonce((entry.position.height, entry.position.index)),
+        }
+    }
+
+    /// Returns the nonce of the first `undo_depots` whose depots and cut-off cover `entry`.
+    pub fn find_covering_nonce(&self, entry: &CommittedEntry) -> Option<u64> {
         let time = (entry.position.height, entry.position.index);
-        let Some(Beneficiary::Household(_)) = entry.entry.get_beneficiary() else {
-            return self.register.find_undoing_nonce(time);
-        };
         let get_date = || self.dates[self.dates.partition_point(|&(height, _)| height <= time.0) - 1].1;
         let mut undoings = self.undoings.iter().filter(|(undoing_time, _)| time < *undoing_time);
         let undoing = undoings.find(|(_, proposal)| match &proposal.operation {
             Operation::UndoDepots { depots, since } => depots.contains(&entry.depot) && get_date() >= *since,
-            Operation::UndoEntries { depot, first_sequence } => {
+            Operation::UndoEntries { depot, first_sequence, .. } => {
                 *depot == entry.depot && (entry.get_sequence)() >= *first_sequence
             }
             _ => false,

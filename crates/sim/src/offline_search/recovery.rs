@@ -272,8 +272,9 @@ fn pending_delivery_that_is_retried_after_its_handovers_gives_the_physical_stock
             if is_handover_committed {
                 world.drain_queues();
             }
-            let draft =
-                Draft::new(serde_json::from_value(create_receipt(quantity)).unwrap(), "amina".into(), Role::Clerk);
+            let mut request = create_receipt(quantity);
+            request["precedes_shortage"] = json!((quantity != 500).then_some(false));
+            let draft = Draft::new(serde_json::from_value(request).unwrap(), "amina".into(), Role::Clerk);
             let (attempt, clock) = (Attempt::new(quantity.to_string(), Some(height), draft), world.get_clock());
             world.depots[0].submit_attempt(&attempt, clock).unwrap();
             if is_handover_committed || quantity == 500 {
@@ -285,17 +286,19 @@ fn pending_delivery_that_is_retried_after_its_handovers_gives_the_physical_stock
 }
 
 #[test]
-#[should_panic(expected = "known bug: an untagged delivery does not take a shortage back")]
 fn lost_delivery_that_is_entered_anew_after_its_handovers_gives_the_physical_stock() {
-    let (mut world, _) = create_world_with_lost_delivery();
-    world.drain_queues();
-    world.submit_request(0, create_receipt(500)).unwrap();
-    world.drain_queues();
-    assert_eq!(
-        world.get_ledger().get_stock(0, 0),
-        300,
-        "known bug: an untagged delivery does not take a shortage back"
-    );
+    for (answer_index, expected_stock) in [(0, 300), (1, 500)] {
+        let (mut world, _) = create_world_with_lost_delivery();
+        world.drain_queues();
+        let mut request = create_receipt(500);
+        let Err(Refusal::Question(question)) = world.submit_request(0, request.clone()) else {
+            panic!("expected the question shortage");
+        };
+        request.as_object_mut().unwrap().extend(question.answers[answer_index].fields.clone());
+        world.submit_request(0, request).unwrap();
+        world.drain_queues();
+        assert_eq!(world.get_ledger().get_stock(0, 0), expected_stock);
+    }
 }
 
 #[test]

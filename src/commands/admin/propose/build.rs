@@ -15,6 +15,7 @@ use slotledger_ledger::{
 
 use super::change::Change;
 use super::draft::Draft;
+use super::theft::build_undoing;
 use crate::key_files::read_named_keys;
 
 /// Resolves the names and quantities in `change`, which follows the operations of `draft`.
@@ -114,7 +115,7 @@ pub fn build_operation(
         Change::UndoDepots { depots, since, after_sequence } => match (find_depots(&depots)?, since, after_sequence) {
             (depots, Some(since), _) => Operation::UndoDepots { depots, since },
             (depots, _, Some(sequence)) if depots.len() == 1 => {
-                Operation::UndoEntries { depot: depots[0], first_sequence: sequence.saturating_add(1) }
+                build_undoing(client, &view, depots[0], sequence.saturating_add(1))?
             }
             _ => bail!("--after-sequence takes one depot; add each further one with --then"),
         },

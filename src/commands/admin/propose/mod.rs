@@ -5,6 +5,7 @@ mod change;
 mod draft;
 mod early_changes;
 mod review;
+mod theft;
 mod warnings;
 
 use std::collections::BTreeSet;

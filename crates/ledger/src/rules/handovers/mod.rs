@@ -17,7 +17,7 @@ pub(crate) use self::position::Position;
 use super::Executor;
 use crate::{
     CardNumber, Date, ItemIndex, Line, MovementKind, Rejection,
-    state::{Charge, Household},
+    state::{Charge, Household, Usage},
 };
 
 /// Beyond this number of usages, a collection is recorded without its delay, so that it can be summed with others.
@@ -122,25 +122,57 @@ impl Executor<'_> {
         collection: &Collection,
         quantity: u64,
     ) -> (Charge, u64) {
-        let Collection { item, date, ref period, later_changes } = *collection;
+        let Collection { item, date, later_changes, .. } = *collection;
+        self.change_past_usages(first_card, collection, |executor, household| {
+            let today = executor.globals.date;
+            // No cap bounds the number of offline issues.
+            if household.usages.len() >= MAX_DELAYED_USAGE_COUNT
+                && matches!(later_changes, LaterChanges::AboveHeight(_))
+            {
+                executor.globals.date = date;
+            }
+            let late_date = Some(date).filter(|_| date < executor.globals.date);
+            let charge = executor.add_usage(household, item, quantity, late_date, position);
+            executor.globals.date = today;
+            charge
+        })
+    }
+
+    /// Charges `usage`, which a reversal has refunded, to the household with `first_card` again.
+    pub(super) fn restore_usage(&mut self, first_card: CardNumber, usage: &Usage) {
+        let date = self.settings.correct_date(usage);
+        let collection = self.create_collection(usage.item, date, LaterChanges::FromDate(date));
+        self.change_past_usages(first_card, &collection, |_, Household { usages, .. }| {
+            match usages.iter_mut().find(|other| other.has_same_key(usage)) {
+                Some(other) => other.quantity = other.quantity.saturating_add(usage.quantity),
+                None => {
+                    let index = usages.iter().position(|other| other.collection.date > usage.collection.date);
+                    usages.insert(index.unwrap_or(usages.len()), *usage);
+                }
+            }
+        });
+    }
+
+    /// Lets `add_collection` add `collection` to the household with `first_card`. Returns its result, and by how much it
+    /// has raised the excess over any allowance.
+    fn change_past_usages<T>(
+        &mut self,
+        first_card: CardNumber,
+        collection: &Collection,
+        add_collection: impl FnOnce(&mut Self, &mut Household) -> T,
+    ) -> (T, u64) {
+        let Collection { item, date, ref period, .. } = *collection;
         let (card, mut household) = self.find_former_holder(first_card).unwrap_or_else(|| {
             self.charge_card_quota();
             (first_card, Household::create_unregistered(self.depot))
         });
         let old_family = self.load_family((first_card, &household), item, date, period.end);
-        let today = self.globals.date;
-        // No cap bounds the number of offline issues.
-        if household.usages.len() >= MAX_DELAYED_USAGE_COUNT && matches!(later_changes, LaterChanges::AboveHeight(_)) {
-            self.globals.date = date;
-        }
-        let late_date = Some(date).filter(|_| date < self.globals.date);
-        let charge = self.add_usage(&mut household, item, quantity, late_date, position);
-        self.globals.date = today;
+        let result = add_collection(self, &mut household);
         let unexpired_household = self.has_version_5_rules().then(|| household.clone());
         self.put_household(card, household);
         let new_household = unexpired_household.or_else(|| Some(self.find_former_holder(first_card)?.1));
         let new_family = new_household.and_then(|it| self.load_family((first_card, &it), item, date, period.end));
         let families = old_family.zip(new_family);
-        (charge, families.map_or(0, |(old, new)| self.record_overdraws(first_card, &old, new, collection)))
+        (result, families.map_or(0, |(old, new)| self.record_overdraws(first_card, &old, new, collection)))
     }
 }

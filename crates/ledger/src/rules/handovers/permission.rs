@@ -95,8 +95,9 @@ impl Executor<'_> {
     /// Iterates over the depots that the household with `first_card` has had as its home until `first_date` or later.
     fn iter_former_homes(&self, first_card: CardNumber, first_date: Date) -> impl Iterator<Item = NodeIndex> {
         let homes = self.transaction.scan((first_card, 0)..=(first_card, NodeIndex::MAX));
-        homes.filter_map(move |((_, depot), FormerHome { notice, epoch })| {
-            (self.settings.correct_recorded_date(notice.date, epoch) >= first_date).then_some(depot)
+        homes.filter_map(move |((_, depot), FormerHome { last_date, .. })| {
+            let (date, epoch) = last_date?;
+            (self.settings.correct_recorded_date(date, epoch) >= first_date).then_some(depot)
         })
     }
 
@@ -112,8 +113,12 @@ impl Executor<'_> {
 
     /// Records that the household with `first_card` leaves its home `depot`.
     pub(in crate::rules) fn record_former_home(&mut self, first_card: CardNumber, depot: NodeIndex) {
-        let record = FormerHome { notice: self.create_notice(), epoch: self.settings.get_epoch() };
-        self.transaction.put((first_card, depot), &record);
+        // A home that a wrong date has applied early was never due, although its offline counter may have relied on it.
+        let last_date = match self.is_restoring_setting {
+            true => self.transaction.get((first_card, depot)).and_then(|home: FormerHome| home.last_date),
+            false => Some((self.globals.date, self.settings.get_epoch())),
+        };
+        self.transaction.put((first_card, depot), &FormerHome { notice: self.create_notice(), last_date });
     }
 
     /// Returns whether a late issue may still need to know that `card` was registered.

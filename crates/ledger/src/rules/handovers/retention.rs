@@ -8,8 +8,12 @@ use super::Collection;
 use crate::{
     CardNumber, Date, ItemIndex, MAX_OFFLINE_DAYS,
     rules::Executor,
-    state::{DepotPresence, Household, LastMove},
+    state::{DepotPresence, ExpiredMove, Household},
 };
+
+/// A depot without entries may still follow the ledger, and be cut off later. The periods that start in this many days
+/// after its last entry are kept, which bounds the records of the households of a depot that never returns.
+const MAX_AWAITED_DAYS: u16 = 366;
 
 impl Executor<'_> {
     /// Records that the depot commits an entry.
@@ -45,7 +49,7 @@ impl Executor<'_> {
     pub(in crate::rules) fn is_period_awaited(&self, item: ItemIndex, date: Date, absence_dates: &[Date]) -> bool {
         absence_dates.iter().any(|&first_date| {
             self.get_period(item, date)
-                .is_some_and(|period| first_date < period.end && period.start <= first_date.add_days(MAX_OFFLINE_DAYS))
+                .is_some_and(|period| first_date < period.end && period.start <= first_date.add_days(MAX_AWAITED_DAYS))
         })
     }
 
@@ -55,12 +59,13 @@ impl Executor<'_> {
         let Collection { item, date, ref period, .. } = *collection;
         let start_date = period.start.max(self.globals.start_date);
         let is_awaited = |(card, household)| {
-            let has_moved = self.transaction.get_size::<LastMove>(first_card) > 0;
+            let has_moved = self.iter_changes(first_card).any(|(_, change, _)| change.departure.is_some())
+                || self.transaction.get(first_card).is_some_and(|ExpiredMove(date)| date >= start_date);
             self.is_period_awaited(item, date, &self.list_absence_dates(card, &household))
+                && start_date >= self.get_awaited_horizon(item)
                 && (!has_moved || self.find_offline_change_start(item).is_some_and(|date| date <= start_date))
         };
-        start_date >= self.get_item_history(item).horizon
-            && (start_date >= self.get_retention_start(item)
-                || self.find_former_holder(first_card).is_some_and(is_awaited))
+        start_date >= self.get_item_history(item).horizon.max(self.get_retention_start(item))
+            || self.find_former_holder(first_card).is_some_and(is_awaited)
     }
 }

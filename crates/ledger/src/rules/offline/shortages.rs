@@ -47,10 +47,9 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Returns whether `depot`'s counter has accepted, at `height` or later, a handover whose shortage of `item` and `lot`
-    /// is still part of the stock.
-    pub fn has_shortage_since(&self, depot: NodeIndex, height: u32, item: ItemIndex, lot: Option<&LotCode>) -> bool {
-        self.take_shortage(depot, height, item, lot).1.is_some_and(|shortage| height <= shortage.base_height)
+    /// Returns what offline handovers have added to `depot`'s stock of `item` and `lot`, if that is still part of the stock.
+    pub fn find_open_shortage(&self, depot: NodeIndex, item: ItemIndex, lot: Option<&LotCode>) -> Option<Shortage> {
+        self.take_shortage(depot, 0, item, lot).1
     }
 
     fn record_shortage(&mut self, base_height: u32, item: ItemIndex, lot: Option<LotCode>, quantity: u64) {
@@ -58,7 +57,7 @@ impl Executor<'_> {
         let base_height = shortage.as_ref().map_or(base_height, |shortage| shortage.base_height.max(base_height));
         let quantity = quantity.saturating_add(shortage.map_or(0, |shortage| shortage.quantity));
         let (height, sequence) = (self.create_notice().height, self.depot_record.next_sequence);
-        shortages.push(Shortage { lot, quantity, height, sequence, base_height });
+        shortages.push(Shortage { lot, quantity, height, sequence, base_height, booked_on: self.globals.date });
         shortages.drain(..shortages.len().saturating_sub(MAX_SHORTAGE_COUNT));
         self.transaction.put((self.depot, item), &Shortages(shortages));
     }

@@ -6,8 +6,8 @@ use crate::{
     CardNumber, Date, ItemIndex, MAX_OFFLINE_DAYS,
     rules::Executor,
     state::{
-        ChangeAcceptance, ChangeId, ChangeLink, Departure, Household, HouseholdStatus, LastMove, MemberChange,
-        MergedHousehold, NextChangeId, ProvisionalChange, SettledChange,
+        ChangeAcceptance, ChangeId, ChangeLink, Departure, ExpiredMove, Household, HouseholdStatus, LastMove,
+        MemberChange, MergedHousehold, NextChangeId, ProvisionalChange, SettledChange,
     },
 };
 
@@ -98,7 +98,18 @@ impl Executor<'_> {
             if self.get_latest_date(&change) < start {
                 self.transaction.delete::<SettledChange>(id);
                 self.unlink_change(id, &change);
+                self.record_expired_move(&change);
             }
+        }
+    }
+
+    fn record_expired_move(&mut self, change: &MemberChange) {
+        if self.has_version_5_rules()
+            && change.departure.is_some()
+            && self.get_offline_settings().has_ever_been_enabled()
+        {
+            let record = ExpiredMove(self.get_latest_date(change));
+            change.iter_households().for_each(|first_card| _ = self.transaction.put(first_card, &record));
         }
     }
 

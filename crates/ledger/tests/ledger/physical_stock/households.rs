@@ -5,10 +5,7 @@ use serde_json::{Value, json};
 use slotledger_ledger::PrepareError;
 
 use super::{Intent, Model, merge_fields};
-use crate::{
-    collections::{CARDS, Handover, ITEMS},
-    fixture::create_reverse,
-};
+use crate::collections::{CARDS, Handover, ITEMS};
 
 /// Only kerosene has a limit that households reach.
 pub const HOUSEHOLD_LIMITS: [u64; 4] = [1_000_000, 1_000_000, 1_000_000, 12];
@@ -39,7 +36,8 @@ impl Model {
         self.trace.push(format!("on {}, dated {}: {request}: {result:?}", dates.0, dates.1));
         let (sequence, booking_day) = (result?, self.booking_day.unwrap_or(self.day));
         let target = request["target_sequence"].as_u64();
-        self.collections.handovers.retain(|it| (it.depot, Some(it.sequence)) != (0, target));
+        let handovers = self.collections.handovers.extract_if(.., |it| (it.depot, Some(it.sequence)) == (0, target));
+        self.collections.reversed_handovers.extend(handovers.map(|handover| (handover, booking_day)));
         if let Some(card) = request["household"].as_u64().filter(|_| request["item"] == "rice") {
             let issue_day = (0..=self.day).find(|&day| request["issued_on"] == self.format_day(day));
             let (quantities, day) =
@@ -97,11 +95,10 @@ impl Model {
     }
 
     pub(super) fn reverse_rations(&mut self) {
-        let handovers = &mut self.collections.handovers;
+        let handovers = &self.collections.handovers;
         let indexes = Vec::from_iter((0..handovers.len()).filter(|&index| handovers[index].depot > 0));
         if let Some(&index) = indexes.choose(&mut self.rng) {
-            let Handover { depot, sequence, .. } = handovers.remove(index);
-            self.depot.fixture.assert_applied(depot, create_reverse(sequence));
+            self.collections.reverse_handover(&mut self.depot.fixture, index, self.day);
         }
     }
 

@@ -1,9 +1,9 @@
 //! The model's rules for officers' operations.
 
-use slotledger_ledger::{Collection, Date, Operation, Proposal, Update};
+use slotledger_ledger::{Collection, Date, Line, Operation, Proposal, Update};
 
 use super::{
-    model::{Model, require},
+    model::{Household, Model, require},
     stock::Location::Depot,
 };
 
@@ -100,6 +100,17 @@ impl Model {
                 let is_undone =
                     |collection: &Collection| depots.contains(&collection.depot) && collection.date >= since;
                 let entry_dates = self.entry_dates.clone();
+                let reversals =
+                    self.reversals.extract_if(.., |it| depots.contains(&it.target_id.0) && it.date >= since);
+                let mut reversals = Vec::from_iter(reversals.filter(|it| entry_dates[&it.target_id] < since));
+                reversals.reverse();
+                for reversal in &reversals {
+                    for collection @ (_, Line { item, .. }, Collection { date, .. }) in &reversal.collections {
+                        let old_model = self.clone();
+                        self.households[reversal.household_index].collections.push(collection.clone());
+                        self.defer_excesses(&old_model, *item, *date, *date);
+                    }
+                }
                 let mut is_changed = self.refund_collections(|entry_id| {
                     is_undone(&Collection { depot: entry_id.0, date: entry_dates[&entry_id] })
                 });
@@ -114,7 +125,16 @@ impl Model {
                 }
                 let indexes = self.find_depot_changes(&depots, since);
                 self.undo_changes(&indexes, false);
-                require(is_changed || !indexes.is_empty())?;
+                for reversal in &reversals {
+                    let Some((old_card, new_card)) = reversal.replacement else { continue };
+                    let Household { cards, withdrawn_cards, .. } = &mut self.households[reversal.household_index];
+                    if cards.last().is_some_and(|&(card, _)| card == old_card)
+                        && withdrawn_cards.extract_if(.., |it| *it == (new_card.0, None)).count() > 0
+                    {
+                        cards.push(new_card);
+                    }
+                }
+                require(is_changed || !indexes.is_empty() || !reversals.is_empty())?;
             }
             Operation::RecallLot { item, lot } => {
                 require(self.recalled_goods.insert((self.catalog.find_item(&item)?, Some(lot))))?

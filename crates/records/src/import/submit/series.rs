@@ -175,6 +175,7 @@ fn add_answer(request: &mut EntryRequest, question: &Question, step: &Step, answ
     let (field, answer) = match (question.code.as_str(), step.line) {
         ("counted_entries", _) => (&mut request.is_counted, get_default_side(&answers.counted_at)),
         ("counted_by_receiver", _) => (&mut request.is_counted_by_receiver, answers.is_counted_by_receiver),
+        ("shortage", _) => (&mut request.precedes_shortage, answers.precedes_shortage),
         // The user has said that the entry is wrong, so the count found the stock without it.
         ("counted_reversal", None) => (&mut request.is_counted, Some(true)),
         ("counted_goods" | "counted_reversal" | "counted_load", _) => {
@@ -203,6 +204,7 @@ fn merge_questions(questions: &[(&Step, Question)]) -> Option<Question> {
         "counted_by_receiver" => {
             Some(("is_counted_by_receiver", "A count may include a load that goes back to its sender:"))
         }
+        "shortage" => Some(("precedes_shortage", "These deliveries may have supplied offline handovers:")),
         "newer_count" => Some(("is_newer_count", "These goods have another count:")),
         _ => None,
     };

@@ -50,7 +50,8 @@ pub(super) fn list_count_bounds(
     let segment_indexes = segment_indexes.filter(|&index| dates.get_segment_date(index) > first_date);
     let records = scanner.collect(segment_indexes, None, |entry, records| {
         let mut candidates = Vec::new();
-        for movement in entry.movements.iter().filter(|_| !matches!(entry.entry, Entry::Count(_))) {
+        let is_undated = !matches!(entry.entry, Entry::Count(_)) && entry.get_stated_date().is_none();
+        for movement in entry.movements.iter().filter(|_| is_undated) {
             let counts = counts_by_goods.get(&(movement.depot, movement.item, movement.lot.clone()));
             for count in counts.into_iter().flatten().filter(|count| count.0.0 == entry.depot) {
                 if count.1 < dates.get_stated_time(entry) && (entry.get_sequence)() < count.0.1 {

@@ -6,7 +6,7 @@
 //! | It reverses an entry | That entry's date, or that of a later count that saw the goods before they went back |
 //! | It has no date, and the last count already reflects it | That count's date |
 //! | It has no date, and a count that was booked later includes it | At most that count's `counted_on` |
-//! | It is a transfer without a date | At most the date on which its first goods arrived or came back |
+//! | It is a transfer, even with a date | At most the date on which its first goods arrived or came back |
 //! | It is the departure of stock that officers move | The date of its arrival |
 //! | Any other | The day of its booking |
 //!
@@ -147,12 +147,11 @@ impl MovementDates {
         }
     }
 
-    /// Returns the bound of `movement` if `entry` states no date, and was booked on a later date than that bound. A reversal
-    /// has the bound of its target.
+    /// Returns the bound of `movement` if `entry` has a later date than that bound. A reversal has the bound of its target.
     fn find_bound(&self, entry: &CommittedEntry, movement: &Movement) -> Option<MovementTime> {
         let (key, time) = (get_movement_key(entry, movement), self.get_stated_time(entry));
         let bound = match self.find_target(entry) {
-            None => self.bounds.get(&key).copied().filter(|_| entry.get_stated_date().is_none()),
+            None => self.bounds.get(&key).copied(),
             Some(target) if target.has_stated_date => None,
             Some(target) => {
                 let mut counts = self.iter_counts(entry, movement).filter(|_| target.is_reclassified(movement));

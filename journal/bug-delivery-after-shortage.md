@@ -1,0 +1,15 @@
+# A lost delivery that was entered anew doubled the goods that it had supplied
+
+**Found by** a model acting as tester.
+
+**How it showed.** A delivery of 500 kg was pending, the offline counter handed over 200 kg of it, and the disk was lost. The resent handover found no stock and raised it by 200 kg.
+A supervisor entered the delivery anew, and the stock was 500 kg for 300.
+
+**Cause.** Only a tag or the height of a first try showed that a delivery preceded a shortage. A new entry has neither, and is equal to a real second delivery.
+
+**Fix.** While such a shortage is part of the stock, the node asks the question `shortage` about a delivery of those goods. It does not ask if the delivery's date follows the shortage's booking, or if it arrives "now" over 14 days later.
+A count ends the shortage, and so the question. Taking every next delivery for the lost one would lose 200 kg whenever the lost one is never entered again, or is entered second.
+
+**Test.** `lost_delivery_that_is_entered_anew_after_its_handovers_gives_the_physical_stock`.
+
+**Cost.** One request field, `precedes_shortage`. A depot whose offline handovers never exceeded its stock meets no question. The offline counter itself does not ask.
