@@ -8,8 +8,9 @@ use slotledger_ledger::{MAX_BASKET_LINES, MAX_ENTRY_BYTES};
 use strum::VariantArray;
 
 use crate::{
-    field::{Field, FieldCoder, NumberField},
+    field::{Field, FieldCoder, NumberField, compute_lot_id},
     row::{Kind, Row, RowLine},
+    step::{apply_step, find_step},
 };
 
 /// Later rows of a batch train no model, which bounds the influence of one depot. From this many rows on, the end of a
@@ -19,6 +20,10 @@ pub const MAX_RECORDED_ROW_COUNT: usize = 16;
 const MAX_SMALL_CONTEXT: u32 = 8;
 /// The size of the direct-mapped cache of each item's latest line in the batch.
 const LINE_CACHE_SIZE: usize = 16;
+
+/// The values of [`Field::FactsChange`] that are no step.
+const SAME_FACTS: u64 = 0;
+const OTHER_FACTS: u64 = 1;
 
 /// Determines which fields a row has.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -88,6 +93,8 @@ pub struct BatchState {
     previous_shape: Shape,
     /// The first and the latest item of the visit.
     visit_items: Option<(u16, u16)>,
+    /// The identifier of the visit's latest lot. Depots differ in their lots, so it predicts the next one.
+    lot_id: u64,
     line_cache: [Option<RowLine>; LINE_CACHE_SIZE],
 }
 
@@ -104,7 +111,8 @@ impl BatchState {
             Transition::End => return None,
             Transition::NewVisit => self.code_visit_fields(coder, &mut row),
             Transition::SameVisit => {
-                (row.party, row.prefix) = (self.previous_row.party, mem::take(&mut self.previous_row.prefix));
+                row.party = self.previous_row.party;
+                self.repeat_prefix(&mut row);
             }
         }
         row.kind = self.previous_shape.kind;
@@ -126,22 +134,54 @@ impl BatchState {
     fn get_transition(&self, row: &Row) -> Transition {
         let is_same_visit = self.position.visit_row_count > 0
             && (Shape::from_row(row), row.party) == (self.previous_shape, self.previous_row.party)
-            && is_same_text(&row.prefix, &self.previous_row.prefix);
+            && self.has_same_prefix(row);
         if is_same_visit { Transition::SameVisit } else { Transition::NewVisit }
+    }
+
+    fn has_same_prefix(&self, row: &Row) -> bool {
+        is_same_text(&row.submitter, &self.previous_row.submitter) && is_same_text(&row.facts, &self.previous_row.facts)
+    }
+
+    fn repeat_prefix(&mut self, row: &mut Row) {
+        (row.submitter, row.facts) =
+            (mem::take(&mut self.previous_row.submitter), mem::take(&mut self.previous_row.facts));
+    }
+
+    fn code_prefix(&mut self, coder: &mut impl FieldCoder, row: &mut Row) {
+        code_text(coder, Field::SubmitterLength, Field::SubmitterByte, &mut row.submitter);
+        let previous_facts = mem::take(&mut self.previous_row.facts);
+        let change = match is_same_text(&row.facts, &previous_facts) {
+            true => SAME_FACTS,
+            false => find_step(&previous_facts, &row.facts).unwrap_or(OTHER_FACTS),
+        };
+        match coder.code_value(Field::FactsChange, previous_facts.is_empty().into(), change) {
+            OTHER_FACTS => code_text(coder, Field::FactsLength, Field::FactsByte, &mut row.facts),
+            // `SAME_FACTS` is the step that adds nothing.
+            step => {
+                row.facts = previous_facts;
+                apply_step(&mut row.facts, step);
+            }
+        }
     }
 
     fn code_visit_fields(&mut self, coder: &mut impl FieldCoder, row: &mut Row) {
         let is_first = self.position.row_count == 0;
         let context = if is_first { 0 } else { self.previous_shape.to_code() + 1 };
         let shape = Shape::from_code(coder.code_value(Field::Shape, context, Shape::from_row(row).to_code().into()));
-        (self.previous_shape, self.visit_items, self.position.visit_row_count) = (shape, None, 0);
+        let may_continue = self.position.visit_row_count > 0 && shape == self.previous_shape;
+        (self.previous_shape, self.position.visit_row_count) = (shape, 0);
 
-        let is_repeated = is_same_text(&row.prefix, &self.previous_row.prefix);
-        if coder.code_flag(Field::RepeatsPrefix, is_first.into(), is_repeated) {
-            row.prefix = mem::take(&mut self.previous_row.prefix);
+        if coder.code_flag(Field::RepeatsPrefix, is_first.into(), self.has_same_prefix(row)) {
+            self.repeat_prefix(row);
         } else {
-            code_text(coder, Field::PrefixLength, Field::PrefixByte, &mut row.prefix);
+            self.code_prefix(coder, row);
+            // Each offline issue of one visit has its own tag.
+            if may_continue && coder.code_flag(Field::RepeatsParty, 0, row.party == self.previous_row.party) {
+                row.party = self.previous_row.party;
+                return;
+            }
         }
+        (self.visit_items, self.lot_id) = (None, 0);
         let party_field = match shape.kind {
             Kind::CardIssue => NumberField::Card,
             Kind::RegisterIssue => NumberField::RegisterIndex,
@@ -180,8 +220,12 @@ impl BatchState {
         if has_lots {
             match cached.filter(|cached| coder.code_flag(Field::RepeatsLot, 0, is_same_text(&cached.lot, &line.lot))) {
                 Some(cached) => line.lot = cached.lot,
-                None => code_text(coder, Field::LotLength, Field::LotByte, &mut line.lot),
+                None => match coder.code_known_lot((self.lot_id >> 32) as u32 ^ u32::from(item), &line.lot) {
+                    Some(lot) => line.lot = lot,
+                    None => code_text(coder, Field::LotLength, Field::LotByte, &mut line.lot),
+                },
             }
+            self.lot_id = compute_lot_id(&line.lot);
         }
         *cache_entry = Some(line.clone());
     }

@@ -4,6 +4,7 @@
 //! decodes correctly only with the model that encoded it. Several byte strings decode to one batch, and there is no
 //! checksum, so hashes and signatures must cover the decoded entries.
 
+mod batch_tables;
 mod coder;
 mod exclusion;
 mod field;
@@ -11,6 +12,7 @@ mod layout;
 mod row;
 mod sharing;
 mod statistics;
+mod step;
 mod tables;
 
 use std::sync::Arc;
@@ -90,9 +92,11 @@ impl RowModel {
                 break;
             }
             state.code_row(&mut coder, Some(Row::from_entry(entry)));
-            prefixes.push((coder.symbols.take_snapshot(), state.position(), min_bytes));
+            let snapshot = (coder.symbols.take_snapshot(), coder.batch_tables.count_updates());
+            prefixes.push((snapshot, state.position(), min_bytes));
         }
-        while let Some((snapshot, position, min_bytes)) = prefixes.pop() {
+        while let Some(((snapshot, update_count), position, min_bytes)) = prefixes.pop() {
+            coder.batch_tables.undo_updates(update_count);
             coder.symbols.restore_snapshot(snapshot);
             position.code_end(&mut coder);
             let mut bytes = coder.symbols.to_bytes();

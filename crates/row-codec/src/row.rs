@@ -39,8 +39,9 @@ pub struct RowLine {
 #[derive(Clone, Debug, Default)]
 pub struct Row {
     pub kind: Kind,
-    /// The bytes that name the submitter and state the facts. The rows of one sheet mostly share them.
-    pub prefix: Vec<u8>,
+    /// The two parts of the entry's prefix. The rows of one sheet mostly share them.
+    pub submitter: Vec<u8>,
+    pub facts: Vec<u8>,
     /// The card, register index, recipient or other depot.
     pub party: u64,
     pub lines: Vec<RowLine>,
@@ -55,9 +56,11 @@ pub struct Row {
 impl Row {
     pub fn from_entry(entry: &EncodedEntry) -> Self {
         let (prefix, body) = entry.split_prefixes();
+        let (submitter, facts) = prefix.split_at(entry.split_submitter().0.len());
         let create_row = |kind, party: u64, lines: &[Line], reason: Option<ReasonCode>| Self {
             kind,
-            prefix: prefix.to_vec(),
+            submitter: submitter.to_vec(),
+            facts: facts.to_vec(),
             party,
             lines: lines.iter().map(RowLine::from_line).collect(),
             reason: reason.map_or(0, |reason| reason as u64 + 1),
@@ -93,10 +96,10 @@ impl Row {
             Kind::Raw => EncodedEntry::from_bytes(&self.raw_bytes).ok()?,
             _ => self.build_modelled_entry()?.encode().ok()?,
         };
-        if self.prefix.is_empty() {
+        if self.submitter.is_empty() && self.facts.is_empty() {
             return Some(body);
         }
-        EncodedEntry::from_bytes(&[&self.prefix, body.as_bytes()].concat()).ok()
+        EncodedEntry::from_bytes(&[&self.submitter, &self.facts, body.as_bytes()].concat()).ok()
     }
 
     fn build_modelled_entry(&self) -> Option<Entry> {

@@ -5,13 +5,15 @@ use slotledger_ledger::EncodedEntry;
 
 use crate::{
     coder::count_bits,
-    field::{Field, FieldCoder, NumberField, TableKey},
+    field::{Field, FieldCoder, NumberField, TableKey, compute_lot_id},
     layout::{BatchState, MAX_RECORDED_ROW_COUNT},
     row::Row,
 };
 
 /// With more distinct values than this, all counts are halved and the rarest values are dropped.
 const MAX_VALUE_COUNT: usize = 16_384;
+/// Later lots are coded by their characters.
+const MAX_LOT_COUNT: usize = 4096;
 
 /// The values of one field and bit count that were recorded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +28,8 @@ pub(crate) struct ObservedRange {
 pub struct RowStatistics {
     pub(crate) value_counts: HashMap<(TableKey, u64), u32>,
     pub(crate) ranges: HashMap<(NumberField, u32), ObservedRange>,
+    /// By identifier.
+    pub(crate) lots: HashMap<u64, Vec<u8>>,
 }
 
 impl RowStatistics {
@@ -63,6 +67,16 @@ impl FieldCoder for RowStatistics {
             }
         }
         value
+    }
+
+    fn code_known_lot(&mut self, context: u32, lot: &[u8]) -> Option<Vec<u8>> {
+        let id = compute_lot_id(lot);
+        let known_lot = self.lots.get(&id).filter(|known| *known == lot).cloned();
+        if known_lot.is_some() || self.lots.len() < MAX_LOT_COUNT {
+            self.lots.entry(id).or_insert_with(|| lot.to_vec());
+            self.code_value(Field::LotId, context, id);
+        }
+        known_lot
     }
 
     fn code_number(&mut self, field: NumberField, value: u64) -> u64 {

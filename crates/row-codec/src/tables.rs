@@ -2,12 +2,14 @@
 
 use std::{cmp::Reverse, ops::RangeInclusive};
 
+use constriction::stream::model::EncoderModel;
 use foldhash::HashMap;
 
 use crate::{
+    batch_tables::{BatchTable, BatchTables},
     coder::{PRECISION, SymbolCoder, count_bits},
     exclusion::{Distribution, Exclusion},
-    field::{Field, FieldCoder, NumberField, TableKey},
+    field::{Field, FieldCoder, NumberField, TableKey, UNKNOWN_LOT_ID, compute_lot_id},
     statistics::{ObservedRange, RowStatistics},
 };
 
@@ -15,6 +17,8 @@ use crate::{
 const MAX_TABLE_VALUE_COUNT: usize = 512;
 /// Bounds the cost of an escape at 10 bits, whatever traffic trained the table.
 const MIN_ESCAPE_PROBABILITY: u64 = 1 << (PRECISION - 10);
+/// The tables of a batch learn the values with a lower probability.
+const MIN_EXPECTED_PROBABILITY: u32 = 1 << (PRECISION - 6);
 /// Fewer values do not predict a range.
 const MIN_RANGE_SAMPLE_COUNT: u64 = 4;
 
@@ -72,6 +76,7 @@ impl PredictedRange {
 pub struct Tables {
     value_tables: HashMap<TableKey, ValueTable>,
     ranges: HashMap<(NumberField, u32), PredictedRange>,
+    lots: HashMap<u64, Vec<u8>>,
 }
 
 impl Tables {
@@ -85,24 +90,34 @@ impl Tables {
             Some(((field, bit_count), PredictedRange::new(bit_count, observed)?))
         });
         let value_tables = counts_by_table.into_iter().map(|(key, counts)| (key, ValueTable::new(counts)));
-        Self { value_tables: value_tables.collect(), ranges: ranges.collect() }
+        Self { value_tables: value_tables.collect(), ranges: ranges.collect(), lots: statistics.lots.clone() }
     }
 }
 
 /// Codes fields as symbols with the probabilities of `tables`.
 pub struct ModelCoder<'a, Symbols> {
     tables: &'a Tables,
+    pub batch_tables: BatchTables,
     pub symbols: Symbols,
 }
 
-impl<'a, Symbols> ModelCoder<'a, Symbols> {
+impl<'a, Symbols: SymbolCoder> ModelCoder<'a, Symbols> {
     pub fn new(tables: &'a Tables, symbols: Symbols) -> Self {
-        Self { tables, symbols }
+        Self { tables, batch_tables: BatchTables::default(), symbols }
     }
-}
 
-impl<Symbols: SymbolCoder> FieldCoder for ModelCoder<'_, Symbols> {
-    fn code_other_value(&mut self, field: Field, context: u32, value: u64, excluded: Option<u64>) -> u64 {
+    /// Codes `value` with the batch's table of `key`. Returns `None` if that lacks it.
+    fn code_batch_value(&mut self, key: TableKey, value: u64, excluded: Option<u64>) -> Option<u64> {
+        let BatchTable { value_counts, total_count } = self.batch_tables.find_table(key)?;
+        let candidates = || value_counts.iter().filter(|(value, _)| Some(*value) != excluded);
+        let weights = Vec::from_iter(candidates().map(|(_, count)| 2 * count - 1));
+        let symbol = candidates().position(|&(known, _)| known == value).unwrap_or(weights.len());
+        let distribution = (!weights.is_empty()).then(|| create_distribution(weights.into_iter(), 2 * total_count))?;
+        candidates().nth(self.symbols.code_symbol(distribution, symbol)).map(|&(value, _)| value)
+    }
+
+    /// Codes `value` with the trained tables of `field`. Also returns whether they do not expect it in `context`.
+    fn code_trained_value(&mut self, field: Field, context: u32, value: u64, excluded: Option<u64>) -> (u64, bool) {
         for key in field.get_table_keys(context) {
             let Some(ValueTable { values, distribution }) = self.tables.value_tables.get(&key) else { continue };
             let symbol = values.binary_search(&value).unwrap_or(values.len());
@@ -110,11 +125,31 @@ impl<Symbols: SymbolCoder> FieldCoder for ModelCoder<'_, Symbols> {
                 Some(excluded) => self.symbols.code_symbol(Exclusion::new(distribution, excluded), symbol),
                 None => self.symbols.code_symbol(distribution, symbol),
             };
-            if let Some(&value) = values.get(symbol) {
-                return value;
+            if let Some((&value, (_, probability))) =
+                values.get(symbol).zip(distribution.left_cumulative_and_probability(symbol))
+            {
+                return (value, key.context.is_none() || probability.get() < MIN_EXPECTED_PROBABILITY);
             }
         }
-        field.code_literal(&mut self.symbols, value)
+        (field.code_literal(&mut self.symbols, value), true)
+    }
+}
+
+impl<Symbols: SymbolCoder> FieldCoder for ModelCoder<'_, Symbols> {
+    fn code_other_value(&mut self, field: Field, context: u32, value: u64, excluded: Option<u64>) -> u64 {
+        let [key, _] = field.get_table_keys(context);
+        let (value, is_unexpected) = match self.code_batch_value(key, value, excluded) {
+            Some(value) => (value, true),
+            None => self.code_trained_value(field, context, value, excluded),
+        };
+        self.batch_tables.record_value(key, value, is_unexpected);
+        value
+    }
+
+    fn code_known_lot(&mut self, context: u32, lot: &[u8]) -> Option<Vec<u8>> {
+        let id = Some(compute_lot_id(lot)).filter(|id| self.tables.lots.get(id).is_some_and(|known| known == lot));
+        let id = self.code_value(Field::LotId, context, id.unwrap_or(UNKNOWN_LOT_ID));
+        self.tables.lots.get(&id).cloned()
     }
 
     fn code_number(&mut self, field: NumberField, value: u64) -> u64 {

@@ -181,7 +181,7 @@ fn equal_histories_give_equal_models_after_rare_values_are_dropped() {
 fn the_radio_format_is_pinned() {
     let batches = generate_counter_batches(4, 0, 1_000_000_000);
     let encodings = [RowModel::new(), train_model(&batches)].map(|model| hex::encode(model.encode(&batches[1])));
-    assert_eq!(encodings, ["5db2e927f4e67f0ce79a6b1c80", "a06b9ab158c93dab7e80"]);
+    assert_eq!(encodings, ["5db2e927f4e67965ef89797a", "a06b9ab158c93dab7e80"]);
 }
 
 #[test]
@@ -258,4 +258,55 @@ fn long_batches_stay_near_their_entropy_after_short_or_truncated_training_batche
             assert!(ratios[0] < 1.05 && ratios[1] < 1.1, "cards from {first_card}: {ratios:?}");
         }
     }
+}
+
+/// Returns 3 lines with one of 5 quantities each, and with `lots` if there are any.
+fn draw_lines(rng: &mut ChaCha8Rng, lots: &[String]) -> Vec<Line> {
+    let create_line = |item: u16| Line {
+        item,
+        quantity: rng.random_range(1..=5),
+        lot: lots.get(usize::from(item)).map(|lot| lot.parse().unwrap()),
+    };
+    (0..lots.len().max(3) as u16).map(create_line).collect()
+}
+
+/// Adds the facts of an issue of the offline counter on day 20,000, with `number` from 1,984 to 4,031 in its tag.
+fn add_offline_tag(entry: &EncodedEntry, number: u128) -> EncodedEntry {
+    let fields =
+        [(5, 0b11110), (2, 3), (16, 20_000), (7, 1 << 6), (21, 812), (6, 0b11_1110), (11, number - 1984), (4, 0)];
+    let bits = fields.into_iter().fold(0, |bits, (bit_count, value)| bits << bit_count | value);
+    let entry = EncodedEntry::from_bytes(&[&bits.to_be_bytes()[7..], entry.as_bytes()].concat()).unwrap();
+    assert_eq!(entry.get_offline_tag().map(|tag| tag.number.into()), Some(number));
+    entry
+}
+
+/// The entropy of such a basket is 4.6 bytes.
+#[test]
+fn offline_backlog_takes_under_six_bytes_per_basket_under_a_model_that_has_seen_none() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let baskets = Vec::from_iter((0..300).map(|_| (rng.random_range(0..1_000_000_000), draw_lines(rng, &[]))));
+    for (line_count, max_bytes) in [(3, 6.0), (1, 7.0)] {
+        let entries =
+            baskets.iter().flat_map(|(card, lines)| lines.chunks(line_count).map(|lines| create_issue(*card, lines)));
+        let entries = Vec::from_iter(entries.zip(2000..).map(|(entry, number)| add_offline_tag(&entry, number)));
+        let batches = Vec::from_iter(entries.chunks(300 / line_count).map(<[_]>::to_vec));
+        for model in [RowModel::new(), train_model(&generate_counter_batches(0, 0, 1_000_000_000))] {
+            let basket_bytes = measure_row_bytes(&model, &batches) * (3 / line_count) as f64;
+            assert!(basket_bytes < max_bytes, "{basket_bytes} bytes with {line_count} lines per entry");
+        }
+    }
+}
+
+#[test]
+fn basket_with_six_recent_lots_of_its_depot_takes_under_eight_bytes() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let mut draw_lot = || String::from_iter((0..20).map(|_| rng.random_range('A'..='Z')));
+    let depot_lots = Vec::from_iter((0..150).map(|_| [(); 6].map(|()| draw_lot())));
+    let [training, batches] = [(); 2].map(|()| {
+        let create_batch =
+            |lots: &[String; 6]| vec![create_issue(rng.random_range(0..1_000_000_000), &draw_lines(rng, lots))];
+        Vec::from_iter(depot_lots.iter().cycle().take(1500).map(create_batch))
+    });
+    let basket_bytes = measure_row_bytes(&train_model(&training), &batches);
+    assert!(basket_bytes < 8.0, "{basket_bytes} bytes");
 }
