@@ -349,13 +349,15 @@ impl ActivePlan {
         // A plan that most nodes have missed says nothing about single links.
         if 4 * self.heard_nodes.len() > expected.len() {
             peers.record_receptions(expected, self.heard_nodes, self.get_first_repliers());
-            if schedule.plan.find_inline_proposal().is_some_and(|inline| inline.parity.is_some()) {
+            if schedule.plan.find_inline_proposal().is_some_and(|inline| inline.parity.is_some())
+                && schedule.plan.find_large_block_codes().is_none()
+            {
                 peers.record_parity_result(self.heard_nodes, schedule.start);
             }
             peers.record_symbol_losses(schedule, &self.symbol_starts);
             peers.record_relay_results(schedule, self.min_start, self.symbol_senders);
         }
-        if schedule.plan.find_manifest().is_some() {
+        if schedule.plan.find_manifest().is_some() || schedule.plan.find_large_block_codes().is_some() {
             let is_symbol = |window: &&Window| matches!(window.duty, Duty::Proposal(_));
             peers.record_manifest_result(schedule.windows.iter().filter(is_symbol).count(), next_start);
         }

@@ -157,7 +157,7 @@ impl Tactic for FalseFragments {
 
 /// Under an honest leader, sends wrong parity as a relay and as an owner, and leaves its owner aggregates out. The leader
 /// receives the right parity, so that its proposal names chunks that the voters cannot restore. As leader, sends wrong
-/// parity in every second proposal.
+/// parity or names wrong chunks in every second proposal.
 pub struct FalseParity;
 
 impl Tactic for FalseParity {
@@ -168,7 +168,9 @@ impl Tactic for FalseParity {
     fn edit_plan(&mut self, context: &LeaderContext, _: &mut Coalition, plan: &mut Plan) {
         for section in plan.sections.iter_mut().filter(|_| context.chain.height().is_multiple_of(2)) {
             if let Section::Inline(InlineProposal { parity: Some(parity), .. }) = section {
-                parity.symbols.iter_mut().for_each(|byte| *byte ^= 1);
+                // The proposal of a large block only names its chunks.
+                let bytes = if parity.symbols.is_empty() { &mut parity.codes } else { &mut parity.symbols };
+                bytes.iter_mut().for_each(|byte| *byte ^= 1);
             }
         }
     }

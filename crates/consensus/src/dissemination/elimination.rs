@@ -65,6 +65,11 @@ impl Elimination {
         Self { unknown_count, pivots: Vec::new() }
     }
 
+    /// Returns how many more independent rows would determine every unknown.
+    pub fn count_missing_rows(&self) -> usize {
+        self.unknown_count - self.pivots.len()
+    }
+
     /// Returns whether the rows determine every unknown.
     pub fn is_complete(&self) -> bool {
         self.pivots.len() == self.unknown_count

@@ -20,7 +20,9 @@ impl Leader {
 
     /// Announces in the poll of `plan` that a continuation may follow. Otherwise nodes accept none, and so no forged one.
     pub(super) fn announce_continuation(&self, context: &Context, plan: &mut Plan) {
-        if plan.find_inline_proposal().is_some() && self.allows_continuation(context) {
+        // The grants of a large block would not fit in a continuation.
+        let is_small = plan.find_inline_proposal().is_some() && plan.find_large_block_codes().is_none();
+        if is_small && self.allows_continuation(context) {
             plan.sections.push(Section::Continuable);
         }
     }

@@ -40,10 +40,11 @@ impl Leader {
     /// Returns the symbols that `plan` needs beyond those of an ordinary one.
     pub(super) fn count_spare_symbols(&self, context: &Context, plan: &Plan) -> u16 {
         let granted_bytes = plan.find_grants().map_or(0, Grants::count_bytes);
-        let is_needed =
-            plan.find_manifest().is_some() || granted_bytes >= MIN_PROPOSAL_BYTES && self.relies_on_chunks(context);
+        let is_needed = plan.find_manifest().is_some()
+            || plan.find_large_block_codes().is_some()
+            || granted_bytes >= MIN_PROPOSAL_BYTES && self.relies_on_chunks(context);
         match is_needed {
-            true if plan.has_proposal() && context.chunk_code.is_some() => CODED_SPARE_SYMBOL_COUNT,
+            true if plan.find_manifest().is_some() && context.chunk_code.is_some() => CODED_SPARE_SYMBOL_COUNT,
             true => SPARE_SYMBOL_COUNT,
             false => 0,
         }

@@ -14,7 +14,7 @@ mod frame;
 mod inline;
 mod link_row;
 mod neighbor_list;
-mod packed;
+pub(crate) mod packed;
 mod plan;
 mod proposal;
 mod report;

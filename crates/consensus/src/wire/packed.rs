@@ -16,7 +16,7 @@ fn read_bits(bits: &mut impl Iterator<Item = bool>, bit_count: u32) -> Option<us
     (0..bit_count).try_fold(0, |value, _| Some(value << 1 | usize::from(bits.next()?)))
 }
 
-fn pack_numbers(numbers: &[usize]) -> Vec<u8> {
+pub fn pack_numbers(numbers: &[usize]) -> Vec<u8> {
     let count_bits =
         |&parameter: &u32| numbers.iter().map(|number| (number >> parameter) + parameter as usize).sum::<usize>();
     let Some(parameter) = (0..1 << PARAMETER_BITS).min_by_key(count_bits).filter(|_| !numbers.is_empty()) else {
@@ -30,7 +30,7 @@ fn pack_numbers(numbers: &[usize]) -> Vec<u8> {
     bits.chunks(8).map(|bits| bits.iter().fold(0, |byte, &bit| byte << 1 | u8::from(bit))).collect()
 }
 
-fn unpack_numbers(bytes: &[u8]) -> impl Iterator<Item = usize> {
+pub fn unpack_numbers(bytes: &[u8]) -> impl Iterator<Item = usize> {
     let mut bits = bytes.iter().flat_map(|&byte| list_bits(byte.into(), 8));
     let parameter = read_bits(&mut bits, PARAMETER_BITS).unwrap_or(0) as u32;
     std::iter::from_fn(move || Some(bits.position(|bit| !bit)? << parameter | read_bits(&mut bits, parameter)?))

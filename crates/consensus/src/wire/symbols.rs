@@ -49,7 +49,7 @@ pub struct Fragment {
 pub struct Parity {
     /// The first byte of the plan's identifier.
     pub tag: u8,
-    /// Two bits per chunk, which say how much of it the combinations cover.
+    /// Which chunks the combinations cover: two bits per chunk of a small block, or a band of a large one.
     pub codes: Vec<u8>,
     /// The combinations.
     pub symbols: Vec<u8>,
