@@ -6,9 +6,9 @@
 
 **Cause.** The undo log keeps about 2,000 entries, so it had dropped the scan when the withdrawal executed.
 
-**Fix.** If a pending scan is over 100 entries ahead of its withdrawal, the node sends a cancellation in its position: a reversal of a number that no entry has. Every rule version rejects
+**Fix.** If a pending scan is over 16 KiB of entries, or 1,024 small ones, ahead of its withdrawal, the node sends a cancellation in its position: a reversal of a number that no entry has. Every rule version rejects
 it, and the later entries keep their numbers. The submission keeps the scan's content, and either form resolves it, since the scan may have been on air before.
-The threshold is low because large baskets shorten the log.
+The threshold is in bytes because large baskets shorten the log. It was 100 entries at first, which made a withdrawal read as `rejected` where the undo log would have applied it.
 
 | Rejected | Why |
 |---|---|

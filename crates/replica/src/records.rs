@@ -6,7 +6,7 @@ use slotledger_crypto::Digest;
 use slotledger_http_api::DecisionKind;
 use slotledger_ledger::{
     Acceptance, Beneficiary, CardNumber, Date, EncodedEntry, Entry, EntryRequest, FlagTarget, Issue, Ledger, Movement,
-    Outcome,
+    Outcome, Rejection,
 };
 
 /// Identifies a request as its client wrote it.
@@ -60,6 +60,13 @@ impl Submission {
     /// Returns whether the entry is an issue to a household, other than a late issue.
     pub fn is_household_issue(&self) -> bool {
         matches!(self.entry.decode(), Entry::Issue(Issue { beneficiary: Beneficiary::Household(_), .. }))
+    }
+
+    /// Returns whether the entry is a scan for which a [cancellation](EncodedEntry::create_cancellation) has committed.
+    pub fn is_cancelled_scan(&self) -> bool {
+        let SubmissionState::Committed(_, Outcome::Rejected(rejection)) = &self.state else { return false };
+        // Only a reversal gets this rejection.
+        matches!(rejection, Rejection::NotReversible(_)) && self.entry.is_scan()
     }
 
     /// Returns the id of the scan that the entry reverses, if it is a withdrawal that names one.

@@ -5,14 +5,17 @@ use std::collections::BTreeMap;
 use slotledger_core_api::SubmissionNumber;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::DecisionKind;
-use slotledger_ledger::{EncodedEntry, Entry, Ledger, Line, NO_TARGET, Outcome};
+use slotledger_ledger::{EncodedEntry, Entry, Ledger, Line, NO_TARGET};
 
 use crate::records::{ScanDecision, Submission, SubmissionState};
 use crate::store::Store;
 use crate::view::View;
 
-/// The undo log keeps this many entries of any size. A withdrawal further behind its scan may come too late.
-const MAX_WITHDRAWAL_DISTANCE: u64 = 100;
+/// The undo log has room for the records of entries of this total size, which are up to a few times as large. A withdrawal
+/// further behind its scan may come too late.
+const MAX_WITHDRAWAL_DISTANCE_BYTES: usize = 16 * 1024;
+/// A smaller entry counts as this large, since the log is also bounded in entries.
+const MIN_ENTRY_BYTES: usize = 16;
 
 /// Returns the final entry of each withdrawal in `pending_submissions` whose scan has a result, and of each cancelled scan.
 pub(crate) fn resolve_withdrawals<S: Store>(
@@ -57,7 +60,8 @@ fn list_cancelled_scans(queue: &[Submission]) -> Vec<usize> {
     let find_scan = |(index, withdrawal): (usize, &Submission)| {
         let target_id = withdrawal.get_withdrawn_id()?;
         let scan_index = queue[..index].iter().position(|it| it.id.as_deref() == Some(target_id))?;
-        let scan = Some(&queue[scan_index]).filter(|scan| scan.entry.is_scan() && is_distant(scan, withdrawal))?;
+        let scan = Some(&queue[scan_index])
+            .filter(|scan| scan.entry.is_scan() && exceeds_undo_log(&queue[scan_index..index]))?;
         // A count that was ordered against the scan is rejected if that scan gets another outcome.
         let scan_entry = scan.entry.decode();
         let is_count_of_goods = |submission: &Submission| {
@@ -70,8 +74,9 @@ fn list_cancelled_scans(queue: &[Submission]) -> Vec<usize> {
     queue.iter().enumerate().filter_map(find_scan).collect()
 }
 
-fn is_distant(scan: &Submission, withdrawal: &Submission) -> bool {
-    withdrawal.ticket - scan.ticket > MAX_WITHDRAWAL_DISTANCE
+fn exceeds_undo_log(submissions: &[Submission]) -> bool {
+    let sizes = submissions.iter().map(|submission| submission.entry.as_bytes().len().max(MIN_ENTRY_BYTES));
+    sizes.sum::<usize>() > MAX_WITHDRAWAL_DISTANCE_BYTES
 }
 
 /// Returns the sequence number of the scan of `withdrawal`, or [`NO_TARGET`]. It is `None` while that scan is pending.
@@ -80,9 +85,7 @@ fn find_target<S: Store>(view: &View, store: &S, withdrawal: &Submission) -> Res
     let scan = scan.filter(|scan| scan.ticket < withdrawal.ticket);
     let skipped_sequence = match scan.as_ref().map(|scan| (scan, &scan.state)) {
         Some((_, SubmissionState::Pending)) => return Ok(None),
-        Some((scan, SubmissionState::Committed(_, Outcome::Rejected(_)))) if is_distant(scan, withdrawal) => {
-            return Ok(Some(NO_TARGET));
-        }
+        Some((scan, _)) if scan.is_cancelled_scan() => return Ok(Some(NO_TARGET)),
         Some((_, SubmissionState::Committed(position, _))) => return Ok(Some(position.sequence)),
         Some((scan, SubmissionState::Unknown)) => find_skipped_scan(view, scan, withdrawal),
         None => None,

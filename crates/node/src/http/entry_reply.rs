@@ -90,6 +90,9 @@ pub(super) fn describe_submission(
             (reply.status, reply.verdict) = (EntryStatus::Committed, Verdict::new(outcome, ledger.catalog()));
             (reply.height, reply.index) = (Some(position.height), Some(position.index as u64));
             reply.sequence = Some(position.sequence);
+            if submission.is_cancelled_scan() {
+                reply.verdict.reason = Some("the scan was withdrawn, so the node has cancelled it".into());
+            }
             if let Some(effects) = &effects {
                 reply.verdict = reply.verdict.with_movements(&effects.movements, ledger.catalog());
                 (reply.date, reply.movements) =

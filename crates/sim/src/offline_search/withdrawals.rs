@@ -155,7 +155,9 @@ fn withdraw_distant_scan(end_outage: impl FnOnce(&mut World, Vec<QueuedEntry>)) 
     }
     let submission = world.depots[0].submit_request(&scan_id, scan, Role::Clerk, clock).unwrap();
     assert!(submission.entry.is_scan() && submission.get_sequence().is_some(), "{submission:?}");
-    OPENING_STOCK - DISTANT_ENTRY_COUNT - world.get_ledger().get_stock(0, 0)
+    let booked_quantity = OPENING_STOCK - DISTANT_ENTRY_COUNT - world.get_ledger().get_stock(0, 0);
+    assert_eq!(submission.is_cancelled_scan(), booked_quantity == 0, "{submission:?}");
+    booked_quantity
 }
 
 #[test]
