@@ -130,7 +130,7 @@ impl ChainView {
 /// A committed block in its stored form. Decoded, a block of short entries takes over ten times as much memory.
 #[derive(Clone)]
 struct RecentBlock {
-    bytes: Vec<u8>,
+    bytes: Box<[u8]>,
     /// The part of each batch on which row models are trained.
     training_batches: Vec<Vec<EncodedEntry>>,
 }
@@ -140,7 +140,7 @@ impl RecentBlock {
         let batches = certified.block.batches.iter();
         let training_batches =
             batches.map(|batch| batch.entries.iter().take(MAX_RECORDED_ROW_COUNT).cloned().collect());
-        Self { bytes: certified.to_bytes(), training_batches: training_batches.collect() }
+        Self { bytes: certified.to_bytes().into(), training_batches: training_batches.collect() }
     }
 
     fn decode_block(&self) -> CertifiedBlock {

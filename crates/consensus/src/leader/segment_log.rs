@@ -70,7 +70,7 @@ impl Extent {
                 (block_count, encode(&build_served_segment(context.chain, position, block_count)?).len())
             }
         };
-        let symbol_bytes = get_segment_symbol_bytes(context.timing);
+        let symbol_bytes = get_segment_symbol_bytes(context.timing, size_bytes);
         Some(Self { range: start..end(block_count), position, block_count, size_bytes, symbol_bytes })
     }
 
@@ -86,7 +86,7 @@ impl Extent {
         Some(Self {
             block_count: 0,
             size_bytes,
-            symbol_bytes: get_segment_symbol_bytes(context.timing),
+            symbol_bytes: get_segment_symbol_bytes(context.timing, size_bytes),
             ..self.clone()
         })
     }

@@ -8,7 +8,7 @@ use crate::schedule::get_segment_symbol_bytes;
 use crate::timing::Timing;
 
 /// The most stored entry bytes of a new block. It bounds the cost of executing one.
-pub const MAX_BLOCK_BYTES: usize = 84_000;
+pub const MAX_BLOCK_BYTES: usize = 100_000;
 /// An upper bound on everything but the rows in a segment of one block, or in a proposal.
 const OBJECT_OVERHEAD_BYTES: usize = 384;
 /// An upper bound on the length prefix of a batch's rows.
@@ -29,7 +29,8 @@ pub struct BlockCapacity {
 impl BlockCapacity {
     /// Returns the room in an empty block.
     pub fn new(timing: &Timing) -> Self {
-        let row_bytes = (MAX_SOURCE_COUNT * get_segment_symbol_bytes(timing)).saturating_sub(OBJECT_OVERHEAD_BYTES);
+        let row_bytes =
+            (MAX_SOURCE_COUNT * get_segment_symbol_bytes(timing, usize::MAX)).saturating_sub(OBJECT_OVERHEAD_BYTES);
         Self { entry_bytes: MAX_BLOCK_BYTES, row_bytes }
     }
 

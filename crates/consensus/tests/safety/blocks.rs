@@ -6,6 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_consensus::catch_up::segment::build_segment;
 use slotledger_consensus::dissemination::erasure::Encoder;
+use slotledger_consensus::leader::select_transfer;
 use slotledger_consensus::schedule::get_segment_symbol_bytes;
 use slotledger_consensus::voting::ballot::Ballot;
 use slotledger_consensus::voting::block_size::{BlockCapacity, MAX_BLOCK_BYTES};
@@ -40,8 +41,10 @@ fn the_largest_valid_block_fits_in_a_segment() {
     script.commit_block(&largest);
     let node = &script.host.node;
     let segment = encode(&build_segment(node.chain(), 1, 1).unwrap());
-    let encoder = Encoder::new(ObjectKind::Segment, &segment, get_segment_symbol_bytes(node.timing()));
-    assert!(encoder.is_some(), "the segment has {} bytes", segment.len());
+    let encoder = Encoder::new(ObjectKind::Segment, &segment, get_segment_symbol_bytes(node.timing(), segment.len()));
+    assert!(encoder.is_some() && segment.len() > 26_000, "the segment has {} bytes", segment.len());
+    let transfer = select_transfer(segment.len(), 0.0, node.timing());
+    assert!(Encoder::new(ObjectKind::Proposal, &segment, transfer.symbol_bytes.into()).is_some(), "{transfer:?}");
 }
 
 /// Allocations stand in for the work, which no clock measures on a loaded host.

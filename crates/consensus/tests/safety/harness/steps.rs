@@ -20,6 +20,8 @@ use slotledger_voting::Round;
 use super::{Disk, Host, LEADER, PEERS, TARGET, create_genesis, create_issue, create_key};
 
 const SYMBOL_BYTES: usize = 200;
+/// At one symbol per slot, the largest proposal arrives within a lease only with longer ones.
+const LONG_SYMBOL_BYTES: usize = 245;
 
 pub struct Script {
     pub host: Host,
@@ -112,7 +114,8 @@ impl Script {
     }
 
     pub fn send_object(&mut self, kind: ObjectKind, object: &[u8]) -> ObjectId {
-        let encoder = Encoder::new(kind, object, SYMBOL_BYTES).unwrap();
+        let symbol_bytes = if object.len() > 120 * SYMBOL_BYTES { LONG_SYMBOL_BYTES } else { SYMBOL_BYTES };
+        let encoder = Encoder::new(kind, object, symbol_bytes).unwrap();
         for index in 0..encoder.get_source_count() as u16 {
             self.host.deliver_frame(&Frame::Symbol(encoder.encode_symbol(index)));
         }
