@@ -70,7 +70,10 @@ fn wait_for_segments(script: &mut Script, height: u64) -> Vec<(Range<u64>, u16)>
 
 #[test]
 fn a_laggard_is_not_served_the_blocks_that_it_has_overheard() {
-    let (mut script, mut height) = (create_history(), 1);
+    // The service must take several rounds, so that the ledger advances meanwhile.
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let create_batch = |_| Vec::from_iter((0..30).map(|_| create_issue(rng.random_range(0..1 << 48))));
+    let (mut script, mut height) = (create_history_with((2..=HISTORY_HEIGHT).map(create_batch)), 1);
     let mut segments = wait_for_segments(&mut script, height);
     let max_height = script.get_ledger().height() + 2;
     while height < HISTORY_HEIGHT {
