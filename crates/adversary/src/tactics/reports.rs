@@ -105,7 +105,7 @@ fn invent_report(context: &mut Context) -> Report {
     let (height, rng) = (context.node.chain().height(), &mut context.coalition.rng);
     let progress = match rng.random_range(0..8) {
         0 => Progress::Ready(context.coalition.members.iter().choose(rng).map_or(Reception::Direct, Reception::Weak)),
-        1 if height.is_multiple_of(2) => Progress::from_parity_deficit(usize::MAX),
+        1 if height.is_multiple_of(2) => Progress::from_parity_deficit(usize::MAX, height.is_multiple_of(4)),
         1 => Progress::Incomplete(DETAIL_COUNT - 1),
         2 => Progress::Behind(truncate_detail(height.saturating_sub(1))),
         3 => Progress::Behind(truncate_detail(rng.random_range(0..=height))),

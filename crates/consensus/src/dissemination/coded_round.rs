@@ -70,7 +70,7 @@ impl CodedRound {
         self.proposal.as_ref().filter(|(own_id, _)| own_id == id && !self.code.is_small())?;
         Some(match self.needed_count.saturating_sub(self.code.count_parity_symbols()) {
             _ if self.is_decoding => Progress::Busy,
-            count => Progress::from_parity_deficit(self.code.count_repair_frames(count)),
+            count => Progress::from_parity_deficit(self.code.count_repair_frames(count), self.has_failed),
         })
     }
 }

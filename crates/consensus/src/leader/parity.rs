@@ -53,7 +53,9 @@ impl Leader {
         // A false report must cost no more than the proposal's symbols would.
         let count_frames = |node| {
             let is_believed = context.peers[node].reputation.is_credible() || is_quorum_late;
-            let frame_count = context.peers.get_current_report(node)?.progress.find_parity_deficit()?;
+            let is_unanswered = context.peers[node].progress.report_time() > poll.parity_repair_start;
+            let report = context.peers.get_current_report(node).filter(|_| is_unanswered)?;
+            let (frame_count, _) = report.progress.find_parity_deficit()?;
             Some(frame_count.min(if is_believed { poll.source_count } else { MAX_DOUBTED_FRAME_COUNT }))
         };
         if let Some(frame_count) = nodes.difference(&poll.get_signers()).iter().filter_map(count_frames).max() {

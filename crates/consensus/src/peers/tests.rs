@@ -281,3 +281,18 @@ fn relayed_report_after_a_pause_does_not_revive_a_dead_link() {
     peers.record_frame(1, 1000);
     assert_eq!([0, 1].map(|node| peers[node].link.quality() < super::DEAD_LINK_QUALITY), [true, false]);
 }
+
+#[test]
+fn parity_pauses_after_three_reports_of_wrong_parity_and_never_after_deficits() {
+    for (node_count, has_wrong_parity, expected) in [(2, true, false), (3, true, true), (100, false, false)] {
+        let (mut peers, progress) = (Peers::new(GridTime(0)), Progress::from_parity_deficit(40, has_wrong_parity));
+        assert_eq!(progress.find_parity_deficit(), Some((40, has_wrong_parity)));
+        (0..node_count)
+            .for_each(|node| peers.record_report(node, Report { progress, ..Report::default() }, 0, START, true));
+        (0..5).for_each(|_| peers.record_manifest_result(0, START));
+        assert_eq!(
+            (peers.channel().has_parity_failed(START), peers.channel().allows_manifest(START)),
+            (expected, true)
+        );
+    }
+}
