@@ -94,7 +94,7 @@ fn list_count_days(stopped_depots: &[u16], advanced_depots: &[u16], seed: u64) -
     faults.extend((!stopped_depots.is_empty()).then(|| create_fault(FaultKind::Crash, stopped_depots, 80, 150)));
     let scenario = Scenario { workload: Vec::new(), duration_us: 400 * SECOND_US, ..create_scenario(faults) };
     let mut simulation = Simulation::new(&scenario, &create_settings(seed)).unwrap();
-    simulation.run_until(70 * SECOND_US);
+    simulation.run_until(55 * SECOND_US);
     let ledger = simulation.get_ledger(0).unwrap().clone();
     let create_entry = |kind, quantity: u64| encode_entry(&ledger, kind, quantity);
     for depot in 0..4 {
