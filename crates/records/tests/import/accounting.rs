@@ -473,6 +473,7 @@ fn a_row_of_a_log_or_of_a_stocktake_sheet_may_equal_the_sum_of_others() {
     };
     let receipts = create_rows(|index, quantity| format!("G{index},2027-02-09,receive,diesel,{quantity}\n"));
     let counts = create_rows(|index, quantity| format!("amoxicillin,A{index},{quantity},0\n"));
+    assert_eq!(Node::with_file(&format!("id,date,kind,item,qty\n{receipts}")).get_change("diesel"), 2300);
     for file in [format!("id,date,kind,item,qty\n{receipts}"), format!("item,lot,counted,after_sequence\n{counts}")] {
         assert_eq!(format_entries(file, &create_catalog_options()).len(), 7);
     }

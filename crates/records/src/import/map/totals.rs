@@ -48,6 +48,8 @@ struct Sums {
     row_count: usize,
     /// The number of the rows that have a figure above 0.
     nonzero_count: usize,
+    /// Whether any two of the rows have different figures.
+    has_unequal_rows: bool,
 }
 
 /// Sums over all rows (the key `None`) and over the rows of each item.
@@ -112,13 +114,16 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             let sums = sums.flat_map(|sums| list_keys(row).filter_map(|key| sums.get(&key)));
             sums.filter(|sums| sums.equals(&figures)).map(|sums| sums.row_count).max().unwrap_or(0)
         };
-        let may_be_unlabelled_total = || {
+        let may_be_unlabelled_total = |is_in_log: bool| {
             // A total may have a number of households or persons in the place of a card.
             let card_number = header.get_cell(row, Column::Household).and_then(|text| text.parse().ok());
             let is_sum = |sums: &Sums| {
                 let has_count =
                     card_number == Some(sums.row_count) || is_last && card_number.is_some() && has_short_card;
-                sums.equals(&figures) && sums.nonzero_count >= if has_count { 2 } else { MIN_SUMMED_ROW_COUNT }
+                // In a log, a load of five drums often follows five single drums.
+                sums.equals(&figures)
+                    && sums.nonzero_count >= if has_count { 2 } else { MIN_SUMMED_ROW_COUNT }
+                    && (!is_in_log || has_count || sums.has_unequal_rows)
             };
             let mut sums =
                 [&running_sums, &section_sums].into_iter().flat_map(|it| list_keys(row).filter_map(|key| it.get(&key)));
@@ -136,7 +141,7 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
                 let is_entry =
                     header.options.has_sections || has_cell(Column::AfterSequence) || has_cell(Column::KoboId);
                 let is_in_log = !is_last && !is_first && has_cell(Column::Id) && has_cell(Column::Date);
-                let may_be_total = !is_entry && may_be_unlabelled_total();
+                let may_be_total = !is_entry && may_be_unlabelled_total(is_in_log);
                 // A log is imported again and again, so its row stops only the import that would book it.
                 messages.possible_total_lines.extend((may_be_total && is_in_log).then_some(row.line));
                 (!may_be_total || is_in_log).then_some(false)
@@ -252,6 +257,7 @@ fn has_digit(value: &str) -> bool {
 
 impl Sums {
     fn add_figures(&mut self, figures: &[f64]) {
+        self.has_unequal_rows |= !self.equals(&Vec::from_iter(figures.iter().map(|it| it * self.row_count as f64)));
         self.figures.resize(figures.len(), 0.0);
         self.figures.iter_mut().zip(figures).for_each(|(sum, figure)| *sum += figure);
         self.row_count += 1;
@@ -263,6 +269,7 @@ impl Sums {
             figures: self.figures.iter().zip(figures).map(|(sum, figure)| sum - figure).collect(),
             row_count: self.row_count - 1,
             nonzero_count: self.nonzero_count.saturating_sub(1),
+            has_unequal_rows: self.has_unequal_rows,
         }
     }
 
