@@ -333,6 +333,16 @@ impl ActivePlan {
         first_windows.filter(is_heard).map(|window| window.sender).collect()
     }
 
+    /// Records whether the nodes could decode a proposal that relies on their chunks. The leader does so before it
+    /// creates the plan at `next_start`, which would otherwise repeat a failure.
+    pub fn record_manifest_result(&self, peers: &mut Peers, next_start: GridTime) {
+        let Schedule { plan, windows, .. } = &self.schedule;
+        if plan.find_manifest().is_some() || plan.find_large_block_codes().is_some() {
+            let is_symbol = |window: &&Window| matches!(window.duty, Duty::Proposal(_));
+            peers.record_manifest_result(windows.iter().filter(is_symbol).count(), next_start);
+        }
+    }
+
     /// Adds what node `index` has heard in this plan to `peers`, when the next plan starts at `next_start`.
     pub fn update_peers(&self, peers: &mut Peers, index: NodeIndex, next_start: GridTime, timing: &Timing) {
         let (schedule, signers) = (&self.schedule, self.tally.get_claimed_signers());
@@ -357,9 +367,8 @@ impl ActivePlan {
             peers.record_symbol_losses(schedule, &self.symbol_starts);
             peers.record_relay_results(schedule, self.min_start, self.symbol_senders);
         }
-        if schedule.plan.find_manifest().is_some() || schedule.plan.find_large_block_codes().is_some() {
-            let is_symbol = |window: &&Window| matches!(window.duty, Duty::Proposal(_));
-            peers.record_manifest_result(schedule.windows.iter().filter(is_symbol).count(), next_start);
+        if schedule.plan.leader != index {
+            self.record_manifest_result(peers, next_start);
         }
         if schedule.plan.has_proposal() && !schedule.plan.backbones.is_empty() {
             // A head has worked if its own report has arrived.

@@ -133,6 +133,18 @@ fn large_block_needs_no_second_copy_of_its_rows_even_if_a_follower_or_the_leader
 }
 
 #[test]
+fn parity_that_is_wrong_only_for_the_followers_spoils_one_round() {
+    let nodes = Vec::from_iter((1..NODE_COUNT).step_by(4));
+    let fault = create_fault(FaultKind::Byzantine(Strategy::FalseParity), &nodes, LOAD_S.start + 20, DURATION_S);
+    let scenario = create_load(500.0, vec![fault]);
+    let mut observer = PlanObserver::new(&scenario);
+    let is_long_repair = |schedule: &Schedule| count_windows(schedule, |duty| duty == Duty::ParityRepair) > 20;
+    let repair = std::iter::repeat_with(|| observer.wait_for_plan()).find(is_long_repair).unwrap();
+    let schedules = Vec::from_iter(std::iter::once(repair).chain((0..3).map(|_| observer.wait_for_plan())));
+    assert!(schedules.iter().all(|schedule| !schedule.plan.has_parity()));
+}
+
+#[test]
 #[should_panic(expected = "known bug: one hostile node pauses parity")]
 fn one_sender_of_false_parity_does_not_switch_parity_off() {
     let fault = create_fault(FaultKind::Byzantine(Strategy::FalseParity), &[5], LOAD_S.start, DURATION_S);
