@@ -337,12 +337,24 @@ fn overload_meets_the_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: late entries under a sudden overload")]
 fn sudden_overload_meets_the_deadline() {
     for seed in 1..=3 {
         let wait_s = measure_overload_wait_s(5000.0, 8, seed);
-        assert!(wait_s <= DEADLINE_S, "known bug: late entries under a sudden overload: {wait_s} s with seed {seed}");
+        assert!(wait_s <= DEADLINE_S, "{wait_s} s with seed {seed}");
     }
+}
+
+/// The templates promise only a p99 from acceptance, and a mean rate.
+#[test]
+fn faults_and_overload_at_the_capacity_make_no_accepted_entry_late() {
+    std::thread::scope(|scope| {
+        for name in ["capacity_leader_crash", "capacity_mass_crash", "capacity_restart", "overload"] {
+            scope.spawn(move || {
+                let wait_s = measure_figures(name, SEED + 1).accepted_max_s;
+                assert!(wait_s <= DEADLINE_S, "{name}: an entry waited for {wait_s} s with seed {}", SEED + 1);
+            });
+        }
+    });
 }
 
 fn check_scenario(name: &str) {
@@ -413,6 +425,9 @@ define_tests! {
     burst_loss,
     burst_zipf,
     capacity,
+    capacity_leader_crash,
+    capacity_mass_crash,
+    capacity_restart,
     churn,
     common_loss,
     coordinated,
@@ -440,6 +455,7 @@ define_tests! {
     mass_crash_valley,
     mass_crash_valley_common,
     mixed,
+    overload,
     partition,
     pause,
     proposer_hunt,

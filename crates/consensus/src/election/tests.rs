@@ -328,3 +328,20 @@ fn node_from_which_a_coordinator_hides_its_turn_stays_out_of_the_next_turns() {
     assert_eq!([660, 680].map(|slot| leadership.is_traffic_dense(GridTime::of_slot(slot))), [true, false]);
     assert_eq!([700, 720].map(|slot| leadership.is_ordered(slot)), [false, true]);
 }
+
+#[test]
+fn lease_without_a_block_holds_a_full_one_for_a_while_after_a_large_proposal() {
+    let (mut leadership, timing) = (create_follower(), Timing::new(RadioParameters::DEFAULT, 4));
+    let pace = leadership.get_pace(400);
+    let count_lease_slots = |leadership: &Leadership, slot| {
+        [leadership.get_common_lease_end(slot, pace, 100), leadership.get_max_lease_end(slot, pace, 100)]
+            .map(|end| end - slot)
+    };
+    let [short_slots, _] = count_lease_slots(&leadership, 450);
+    leadership.record_proposal(8000, 24, 400);
+    let long_slots = pace.get_long_lease_slots(&timing) + timing.get_full_block_slots();
+    assert!(long_slots > short_slots + 90, "{long_slots} and {short_slots} slots");
+    assert_eq!(count_lease_slots(&leadership, 450), [long_slots; 2]);
+    assert_eq!(count_lease_slots(&leadership, 750), [short_slots, long_slots], "a voter allows twice the time");
+    assert_eq!(count_lease_slots(&leadership, 1050), [short_slots; 2]);
+}

@@ -107,7 +107,8 @@ impl Shares {
         self.next_leftover_bytes.retain(|&depot, _| classify_backlog(context, depot) == Backlog::Finite);
         // A single short lease is no reason to refuse entries, and neither is another depot's endless backlog.
         let is_lease_short = self.follows_full_block && self.cap.is_some();
-        self.admitted = budget.forecast_share(&finite_requests, context.mempool.get_confirmed_share(), is_lease_short);
+        self.admitted =
+            budget.forecast_share(&finite_requests, context.mempool.share().get_confirmed_size(), is_lease_short);
     }
 
     /// Shares `max_bytes` among the `requests`. The leftovers take at most half, because requests can be false.
@@ -167,5 +168,32 @@ impl Shares {
     /// Returns whether this round's block has entries that the previous one had no room for.
     pub fn follows_full_block(&self) -> bool {
         self.follows_full_block
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the bytes that each of `request_bytes` gets in a block of 1,000.
+    fn allocate_bytes(shares: &mut Shares, request_bytes: [usize; 2]) -> [usize; 2] {
+        let requests = [0, 1].map(|depot| (depot, (request_bytes[usize::from(depot)], 1)));
+        shares.set_cap(&requests, 1000);
+        requests.map(|(depot, request)| shares.get_cap_bytes(depot, request).min(request.0))
+    }
+
+    #[test]
+    fn first_full_block_leaves_out_the_same_fraction_of_each_request() {
+        let mut shares = Shares { is_proportional: true, ..Shares::default() };
+        assert_eq!(allocate_bytes(&mut shares, [1480, 480]), [750, 250]);
+        assert_eq!(shares.next_leftover_bytes, [(0, 730), (1, 230)].into());
+    }
+
+    #[test]
+    fn leftovers_go_first_but_take_at_most_half_of_the_block() {
+        for (leftover_bytes, expected) in [(300, [650, 350]), (1400, [750, 250])] {
+            let mut shares = Shares { leftover_bytes: [(0, leftover_bytes)].into(), ..Shares::default() };
+            assert_eq!(allocate_bytes(&mut shares, [1400, 1400]), expected, "{leftover_bytes} bytes left over");
+        }
     }
 }

@@ -3,5 +3,6 @@
 pub(crate) mod pair_keys;
 mod queue;
 pub(crate) mod sealer;
+mod share;
 
 pub use queue::Mempool;
