@@ -35,7 +35,7 @@ fn backlog_drains_at_200_entries_a_second_and_no_accepted_entry_is_late() {
     let mut deadlines = Vec::new();
     for depot in 0..OFFLINE_DEPOT_COUNT {
         for number in 0..ENTRY_COUNT {
-            let offline_tag = Some(OfflineTag { base_height: 1, number, withdrawal: None });
+            let offline_tag = Some(OfflineTag { base_height: 0, number, withdrawal: None });
             let (request, occurred_on) =
                 (ledger.describe_entry(&create_basket(&mut rng)), ledger.date().to_string().parse().ok());
             let entry = ledger.resolve_request(&EntryRequest { offline_tag, occurred_on, ..request }).unwrap();
