@@ -1,7 +1,7 @@
 //! Synchronization without commits, under liars, partitions and power cuts (rules T1 to T12).
 
-use slotledger_link::{Demand, SLOT_US, get_guard_us};
-use slotledger_medium::Topology;
+use slotledger_link::{Demand, SLOT_US, get_guard_us, get_tolerance_us};
+use slotledger_medium::{ChannelConfig, MeasuredLink, Topology};
 use slotledger_radio::RadioParameters;
 
 use crate::list_seeds;
@@ -38,6 +38,27 @@ fn side_valley_joins_and_keeps_the_grid() {
         let mut network = Network::new(RIDGE, seed);
         network.run_for(120 * SECOND_US);
         assert_frames_cannot_overlap(&mut network, 180);
+    }
+}
+
+/// One gateway yields a sample per rotation at best. Its side valley must not follow itself in between.
+#[test]
+fn side_valley_keeps_the_grid_of_its_only_gateway() {
+    for seed in list_seeds(2) {
+        let mut network = Network::new(RIDGE, seed);
+        let pairs = (0..150).flat_map(|second| (0..second).map(move |first| (first, second)));
+        let create_link = |(first_depot, second_depot)| {
+            let delivery_percent = match (first_depot, second_depot) {
+                (0, 135..) => 5.0 * f64::from(second_depot - 135),
+                (..135, 135..) => 0.0,
+                _ => 80.0,
+            };
+            MeasuredLink { first_depot, second_depot, delivery_percent }
+        };
+        network.channel.set_measured_links(&ChannelConfig::default(), &Vec::from_iter(pairs.map(create_link)));
+        network.run_for(180 * SECOND_US);
+        let spread_us = network.measure_max_spread_us(420);
+        assert!(spread_us <= get_tolerance_us(&network.radio), "seed {seed}: the spread is {spread_us} us");
     }
 }
 
