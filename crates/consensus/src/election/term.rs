@@ -23,6 +23,8 @@ pub struct Term {
     /// The pace at the term's start. The leader cannot lengthen its notice by a later one.
     pub first_pace: Pace,
     pub release_slot: Option<Slot>,
+    /// Whether the leader has sent its last plan, even if that has ended too late to release the channel.
+    pub has_last_plan: bool,
     /// When the notice after the first complaint ends.
     pub notice_end: Option<Slot>,
     /// Whether this node has seen the leader ignore depots.
@@ -43,6 +45,7 @@ impl Term {
             tenure,
             first_pace: Pace::new(tenure.pace, timing),
             release_slot: None,
+            has_last_plan: false,
             notice_end: None,
             has_starved_depots: false,
             was_resumed: false,

@@ -72,6 +72,18 @@ fn young_term_is_recovering_unless_a_certified_one_was_released_without_a_compla
 }
 
 #[test]
+fn last_plan_that_outlasts_the_lease_is_still_a_handover() {
+    for (release_slot, expected_cause) in [(None, VacancyCause::Expiry), (Some(503), VacancyCause::Release)] {
+        let mut leadership = create_follower();
+        leadership.record_frame(GridTime::of_slot(499), 0);
+        release_slot.into_iter().for_each(|slot| leadership.record_release(slot, true, false));
+        assert_eq!(leadership.get_vacancy(501).map(|vacancy| vacancy.start), Some(LEASE.end));
+        leadership.start_term(Lease { term: 8, leader: 2, start: 510, end: 600, ..LEASE }, GridTime::of_slot(510));
+        assert_eq!(leadership.get_vacancy_cause(), Some(expected_cause));
+    }
+}
+
+#[test]
 fn silence_opens_a_vacancy_before_the_lease_ends() {
     assert_eq!(create_follower().get_vacancy(420).map(|vacancy| vacancy.cause), Some(VacancyCause::Silence));
 }
