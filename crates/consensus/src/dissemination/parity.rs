@@ -284,7 +284,8 @@ impl ChunkCode {
     pub fn restore_batches(&self, rows: &Rows, parity: &Parity) -> Result<Rows, RestoreError> {
         let own_parity = self.parse_parity(PROPOSAL_SEED, parity.clone());
         let parities = Vec::from_iter(self.parities.iter().chain([&own_parity]));
-        let solution = (parity.tag == self.tag).then(|| self.solve_vectors(&parities)).flatten();
+        let is_bounded = self.count_unknown_symbols(&parities).iter().sum::<usize>() <= MAX_UNKNOWN_COUNT;
+        let solution = (parity.tag == self.tag && is_bounded).then(|| self.solve_vectors(&parities)).flatten();
         let (vectors, missing_count) = solution.ok_or(RestoreError::Unsolvable)?;
         let named = self.sources.iter().zip(&vectors).zip(&own_parity.covered_counts).filter(|&(_, &count)| count > 0);
         let chunks: Option<Vec<_>> = named.map(|((source, vector), _)| Some((source, vector.as_ref()?))).collect();
@@ -509,6 +510,13 @@ mod tests {
             }
             assert_eq!(node.restore_batches(&rows, &naming), Ok(create_large_rows()));
         }
+    }
+
+    #[test]
+    fn node_with_too_many_unknown_chunks_asks_for_no_parity() {
+        let mut rows = create_large_rows();
+        let naming = create_large_code(0, 0.0).remove_batches(&mut rows, 0);
+        assert_eq!(create_large_code(1, 0.8).restore_batches(&rows, &naming), Err(RestoreError::Unsolvable));
     }
 
     proptest! {
