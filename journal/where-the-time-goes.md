@@ -132,3 +132,8 @@ The seeds differ, so small changes mean little.
 | `random`, of 300, with the two generators | 24, 31 | 11, 29 |
 
 `counter` stayed at 7.4 s, with the same round, so the second table still holds.
+
+## Question for an idle machine, at twice the load
+
+The simulator now carries 700 entries/s through a leader's crash. Do 150 real processes too, with real signatures, disks and HTTP, and how do they compare with release 0.4.0, also on `counter`?
+And why were 300 real processes a third slower than the simulator? The development machine runs sweeps at a load of 30 to 70, which delays frames, so one idle 32-core machine answers that.
