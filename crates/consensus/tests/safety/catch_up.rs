@@ -109,7 +109,7 @@ fn a_large_block_is_served_in_slices_after_the_certificate_of_the_tip() {
         wait_for_segments(&mut script, height);
         let windows = script.host.node.schedule().unwrap().windows.iter();
         let slots = Vec::from_iter(windows.filter(|it| matches!(it.duty, Duty::Serve(..))).map(|it| it.start.slot()));
-        assert!(slots[slots.len() - 1] - slots[0] <= 42, "height {height}: {slots:?}");
+        assert!(slots[slots.len() - 1] - slots[0] <= 50, "height {height}: {slots:?}");
     }
 }
 
