@@ -11,6 +11,7 @@ use slotledger_link::GridTime;
 use crate::dissemination::erasure::Encoder;
 use crate::dissemination::forwarding::Forwarder;
 use crate::peers::Peers;
+use crate::reservations::Reservations;
 use crate::schedule::{Duty, Schedule, Window};
 use crate::timing::{EARLY_LEAD_US, LEAD_US, SLOT_US, Timing};
 use crate::voting::tally::{Summation, Tally};
@@ -31,6 +32,7 @@ pub struct ActivePlan {
     /// How many of the first of them had no final frame at their early lead time.
     deferred_count: usize,
     has_contended: bool,
+    pub reservations: Reservations,
     heard_nodes: NodeSet,
     /// The nodes that were heard with a symbol of the plan or its proposal.
     symbol_senders: NodeSet,
@@ -57,7 +59,7 @@ pub struct ActivePlan {
     poll: Option<(NodeSet, NodeSet)>,
 }
 
-/// Returns the lent windows of node `index` in `schedule`. It picks its open windows at random.
+/// Returns the lent windows of node `index` in `schedule`. It picks its shared windows at random.
 fn list_own_windows(schedule: &Schedule, index: NodeIndex, rng: &mut impl Rng) -> Vec<Window> {
     let is_own = |window: &&Window| window.sender == index && !window.duty.is_shared() && !window.is_owner_window();
     let mut windows: Vec<_> = schedule.windows.iter().filter(is_own).copied().collect();
@@ -65,8 +67,9 @@ fn list_own_windows(schedule: &Schedule, index: NodeIndex, rng: &mut impl Rng) -
         let open_windows = schedule.windows.iter().filter(|window| window.duty == Duty::Open);
         let count = open_windows.clone().count().div_ceil(OPEN_WINDOW_SHARE);
         windows.extend(open_windows.choose_multiple(rng, count));
-        windows.sort_by_key(|window| window.start);
     }
+    windows.extend(schedule.windows.iter().filter(|window| matches!(window.duty, Duty::Reservation(_))).choose(rng));
+    windows.sort_by_key(|window| window.start);
     windows
 }
 
@@ -114,6 +117,10 @@ impl ActivePlan {
             was_followed,
             deferred_count: 0,
             has_contended: false,
+            reservations: Reservations::new(
+                plan,
+                previous.map(|previous| (&previous.schedule.plan, &previous.reservations)),
+            ),
             heard_nodes: NodeSet::new(),
             symbol_senders: NodeSet::new(),
             symbol_starts: Vec::new(),
@@ -192,10 +199,17 @@ impl ActivePlan {
         self.own_windows.iter().filter(|window| window.duty == Duty::Open).count()
     }
 
-    /// Picks `count` of the contention windows from `min_start` on for this node.
+    /// Picks this node's reserved contention window, or else `count` of the others, from `min_start` on.
     pub fn pick_contention_windows(&mut self, count: usize, min_start: GridTime, rng: &mut impl Rng) {
-        let is_usable = |window: &&Window| matches!(window.duty, Duty::Contention(_)) && window.start >= min_start;
-        self.own_windows.extend(self.schedule.windows.iter().filter(is_usable).choose_multiple(rng, count));
+        let windows = self.schedule.windows.iter().filter(|window| matches!(window.duty, Duty::Contention(_)));
+        let is_usable = |window: &&Window| window.start >= min_start;
+        match self.reservations.own_rank().and_then(|rank| windows.clone().nth(rank)).filter(is_usable) {
+            Some(&window) => self.own_windows.push_back(window),
+            None => {
+                let reserved_count = self.schedule.plan.get_reserved_bitmap().count_ones() as usize;
+                self.own_windows.extend(windows.skip(reserved_count).filter(is_usable).choose_multiple(rng, count))
+            }
+        }
         self.own_windows.make_contiguous().sort_by_key(|window| window.start);
         (self.has_contended, self.deferred_count) = (self.is_contending(), 0);
     }

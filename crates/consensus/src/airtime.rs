@@ -49,6 +49,7 @@ impl AirtimeUse {
         match duty {
             _ if is_own_plan => Self::OwnPlan,
             Duty::Vote | Duty::Status { .. } | Duty::Chunk(_) | Duty::Contention(_) | Duty::Open => Self::Reply,
+            Duty::Reservation(_) => Self::Reply,
             _ => Self::Relay,
         }
     }

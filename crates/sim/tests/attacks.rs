@@ -83,7 +83,7 @@ impl Attack {
             Strategy::FillContention | Strategy::FalseInline | Strategy::FalseParity | Strategy::ForgeContinuations => {
                 MILD_MAX_LATENCY_S
             }
-            Strategy::FalseChunks => MILD_MAX_LATENCY_S,
+            Strategy::FalseChunks | Strategy::SplitBids => MILD_MAX_LATENCY_S,
             Strategy::ForgeOffences | Strategy::BlameDepots => MILD_MAX_LATENCY_S,
             Strategy::Replay | Strategy::Usurp | Strategy::FalseHeight | Strategy::FalseActivity => MILD_MAX_LATENCY_S,
             Strategy::Throttle | Strategy::ImpossibleHeight | Strategy::FalseHops => MILD_MAX_LATENCY_S,
@@ -158,6 +158,7 @@ define_tests! {
     survives_flood: Flood,
     survives_conceal: Conceal,
     survives_split: Split,
+    survives_split_bids: SplitBids,
     survives_fill_contention: FillContention,
     survives_false_inline: FalseInline,
     survives_false_parity: FalseParity,

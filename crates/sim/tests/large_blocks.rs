@@ -2,13 +2,15 @@
 
 #[allow(dead_code, reason = "each test executable uses a part of it")]
 mod common;
+mod plan_observer;
 
 use common::{create_fault, create_scenario, create_settings};
+use plan_observer::{PlanObserver, count_windows};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use slotledger_consensus::schedule::{Duty, Schedule};
 use slotledger_scenario::*;
-use slotledger_sim::{Simulation, simulate};
+use slotledger_sim::simulate;
 
 const NODE_COUNT: NodeIndex = 49;
 const LOAD_S: std::ops::Range<i64> = 60..150;
@@ -59,55 +61,13 @@ fn parity_carries_more_entries_than_forwarding_could() {
     assert!(figures.committed_per_s > 560.0 && figures.accepted_max_s <= 45.0, "{figures:?}");
 }
 
-/// Plays a load, and stops at each plan that a leader issues.
-struct PlanObserver<'a> {
-    simulation: Simulation<'a>,
-    time_us: i64,
+/// Starts once the blocks are large.
+fn observe_load(scenario: &Scenario) -> PlanObserver<'_> {
+    PlanObserver::new(scenario, LOAD_S.start + 15..LOAD_S.end)
 }
 
-impl<'a> PlanObserver<'a> {
-    const STEP_US: i64 = 5_000;
-
-    /// Starts once the blocks are large.
-    fn new(scenario: &'a Scenario) -> Self {
-        let mut observer = Self { simulation: Simulation::new(scenario, &create_settings(1)).unwrap(), time_us: 0 };
-        observer.advance_time((LOAD_S.start + 15) * SECOND_US);
-        observer
-    }
-
-    fn advance_time(&mut self, duration_us: i64) {
-        self.time_us += duration_us;
-        assert!(self.time_us < LOAD_S.end * SECOND_US, "the load has ended without the expected plan");
-        self.simulation.run_until(self.time_us);
-    }
-
-    fn find_latest_plan(&self) -> Option<&Schedule> {
-        (0..NODE_COUNT).filter_map(|node| self.simulation.get_schedule(node)).max_by_key(|schedule| schedule.start)
-    }
-
-    fn wait_for_plan(&mut self) -> Schedule {
-        let previous_start = self.find_latest_plan().map(|schedule| schedule.start);
-        while self.find_latest_plan().map(|schedule| schedule.start) == previous_start {
-            self.advance_time(Self::STEP_US);
-        }
-        self.find_latest_plan().unwrap().clone()
-    }
-
-    /// Makes the node that `select_node` derives from the leader miss the relays' parity of the next large block.
-    fn drop_parity(&mut self, select_node: fn(NodeIndex) -> NodeIndex) -> NodeIndex {
-        let schedule = std::iter::repeat_with(|| self.wait_for_plan()).find(|it| it.chunks.len() > 60).unwrap();
-        let parity_start = schedule.windows.iter().find(|window| window.duty == Duty::Parity).unwrap().start;
-        let node = select_node(schedule.plan.leader);
-        self.advance_time(parity_start - schedule.start);
-        self.simulation.set_deaf(node, true);
-        self.advance_time(schedule.end - parity_start - 4 * Self::STEP_US);
-        self.simulation.set_deaf(node, false);
-        node
-    }
-}
-
-fn count_windows(schedule: &Schedule, predicate: fn(Duty) -> bool) -> usize {
-    schedule.windows.iter().filter(|window| predicate(window.duty)).count()
+fn is_large(schedule: &Schedule) -> bool {
+    schedule.chunks.len() > 60
 }
 
 /// Returns whether `schedule` sends rows again that have been on air as chunks.
@@ -119,14 +79,14 @@ fn repeats_rows(schedule: &Schedule) -> bool {
 #[test]
 fn large_block_needs_no_second_copy_of_its_rows_even_if_a_follower_or_the_leader_misses_the_parity() {
     let scenario = create_load(700.0, Vec::new());
-    let mut observer = PlanObserver::new(&scenario);
-    let node = observer.drop_parity(|leader| (leader + 1) % NODE_COUNT);
+    let mut observer = observe_load(&scenario);
+    let node = observer.drop_parity(is_large, |leader| (leader + 1) % NODE_COUNT);
     let schedules = Vec::from_iter((0..5).map(|_| observer.wait_for_plan()));
     let repair_counts = Vec::from_iter(schedules.iter().map(|it| count_windows(it, |duty| duty == Duty::ParityRepair)));
     assert!(repair_counts[1] > 10 && !schedules.iter().any(repeats_rows), "{repair_counts:?}");
     assert!(observer.simulation.get_ledger(node).unwrap().height() >= schedules[3].plan.height);
 
-    observer.drop_parity(|leader| leader);
+    observer.drop_parity(is_large, |leader| leader);
     let [extension, proposal] = [(); 2].map(|()| observer.wait_for_plan());
     assert!(extension.plan.has_parity() && extension.chunks.is_empty(), "{:?}", extension.plan);
     assert!(proposal.plan.find_large_block_codes().is_some() && !repeats_rows(&proposal), "{:?}", proposal.plan);
@@ -137,7 +97,7 @@ fn parity_that_is_wrong_only_for_the_followers_spoils_one_round() {
     let nodes = Vec::from_iter((1..NODE_COUNT).step_by(4));
     let fault = create_fault(FaultKind::Byzantine(Strategy::FalseParity), &nodes, LOAD_S.start + 20, DURATION_S);
     let scenario = create_load(500.0, vec![fault]);
-    let mut observer = PlanObserver::new(&scenario);
+    let mut observer = observe_load(&scenario);
     let is_long_repair = |schedule: &Schedule| count_windows(schedule, |duty| duty == Duty::ParityRepair) > 20;
     let repair = std::iter::repeat_with(|| observer.wait_for_plan()).find(is_long_repair).unwrap();
     let schedules = Vec::from_iter(std::iter::once(repair).chain((0..3).map(|_| observer.wait_for_plan())));
@@ -149,7 +109,7 @@ fn parity_that_is_wrong_only_for_the_followers_spoils_one_round() {
 fn one_sender_of_false_parity_does_not_switch_parity_off() {
     let fault = create_fault(FaultKind::Byzantine(Strategy::FalseParity), &[5], LOAD_S.start, DURATION_S);
     let scenario = create_load(300.0, vec![fault]);
-    let mut observer = PlanObserver::new(&scenario);
+    let mut observer = observe_load(&scenario);
     let has_parity = (0..8).any(|_| observer.wait_for_plan().plan.has_parity());
     assert!(has_parity, "known bug: one hostile node pauses parity");
 }

@@ -4,8 +4,8 @@ use slotledger_consensus::batch::{CONTENTION_ROW_BYTES, Envelope, PAIR_KEY_DOMAI
 use slotledger_consensus::schedule::{Duty, Window};
 use slotledger_consensus::timing::MAX_BODY_BYTES;
 use slotledger_consensus::wire::{
-    Continuation, Fragment, Frame, Grants, InlineProposal, ObjectKind, Plan, Section, ShortTime, SizeClass, Symbol,
-    get_hash_prefix,
+    Continuation, Fragment, Frame, Grants, InlineProposal, ObjectKind, Plan, Section, ShortTime, SizeClass, Summary,
+    Symbol, get_hash_prefix,
 };
 use slotledger_crypto::NodeSet;
 use slotledger_link::GridTime;
@@ -61,6 +61,35 @@ impl Tactic for FillContention {
         });
         if is_due {
             { Abstain::ALWAYS }.rewrite_turn(context, turn);
+        }
+    }
+}
+
+/// Under an honest leader, transmits in every reservation window, and claims in each summary that all were used. No
+/// honest reservation then gets through, and the next plan reserves windows that nobody needs.
+#[derive(Default)]
+pub struct FillReservations {
+    plan_start: Option<GridTime>,
+}
+
+impl Tactic for FillReservations {
+    fn handle_timer(&mut self, context: &mut Context) {
+        let Some(schedule) = context.node.schedule().filter(|_| !context.is_coalition_leading()) else { return };
+        let is_new = self.plan_start.replace(schedule.start) != Some(schedule.start);
+        let mut windows = schedule.windows.iter().filter(|window| matches!(window.duty, Duty::Reservation(_)));
+        if let Some(&Window { start, duty, body_bytes, .. }) =
+            windows.nth(context.coalition.get_rank()).filter(|_| is_new)
+        {
+            let mut turn = Turn::new(start, Some(duty), body_bytes);
+            turn.set_frame(Frame::Chunk(Vec::new()));
+            context.send_turn(turn);
+        }
+    }
+
+    fn rewrite_turn(&mut self, _: &mut Context, turn: &mut Turn) {
+        turn.variants.retain(|_| !matches!(turn.duty, Some(Duty::Reservation(_))));
+        if let Some(Frame::Summary(_)) = turn.get_frame() {
+            turn.set_frame(Frame::Summary(Summary { reservations: u16::MAX, ..Summary::default() }));
         }
     }
 }

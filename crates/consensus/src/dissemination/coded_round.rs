@@ -18,12 +18,12 @@ pub struct CodedRound {
     pub chunks_end: GridTime,
     /// The proposal that names the chunks, until it is restored.
     pub proposal: Option<(ObjectId, InlineProposal)>,
-    /// The identifier of a large block's proposal, and the codes by which it names the chunks.
+    /// The identifier of the proposal, and the codes by which it names the chunks.
     pub naming: Option<(ObjectId, Vec<u8>)>,
     /// The number of parity symbols from which on the next decoding can succeed.
     pub needed_count: usize,
     pub is_decoding: bool,
-    /// Whether the parity of a large block was wrong, or too little for the leader. Only the leader's repair counts then.
+    /// Whether the parity was wrong, or too little for the leader of a large block. Only the leader's repair counts then.
     pub has_failed: bool,
 }
 
@@ -57,17 +57,18 @@ impl CodedRound {
     /// Records that a decoding from `symbol_count` parity symbols has not restored the proposal.
     pub fn record_error(&mut self, error: RestoreError, symbol_count: usize) {
         match error {
-            _ if self.code.is_small() => {}
             RestoreError::MissingSymbols(count) => self.needed_count = symbol_count + count,
+            // The symbols of such a proposal take little longer than a repair by parity.
+            RestoreError::Unsolvable if self.code.is_small() => self.has_failed = true,
             RestoreError::Unsolvable if !self.has_failed => self.discard_parity(),
             // A chunk or the proposal is wrong, so the node needs the proposal's symbols.
             RestoreError::Unsolvable => self.proposal = None,
         }
     }
 
-    /// Returns what this node lacks of the large block's proposal with `id`, if parity can still restore it.
+    /// Returns what this node lacks of the proposal with `id`, if parity can still restore it.
     pub fn find_progress(&self, id: &ObjectId) -> Option<Progress> {
-        self.proposal.as_ref().filter(|(own_id, _)| own_id == id && !self.code.is_small())?;
+        self.proposal.as_ref().filter(|(own_id, _)| own_id == id && !(self.code.is_small() && self.has_failed))?;
         Some(match self.needed_count.saturating_sub(self.code.count_parity_symbols()) {
             _ if self.is_decoding => Progress::Busy,
             count => Progress::from_parity_deficit(self.code.count_repair_frames(count), self.has_failed),
@@ -75,8 +76,7 @@ impl CodedRound {
     }
 }
 
-/// The chunks of the latest plan with parity, until the plan after their proposal, and those of a large block for as
-/// long as the plans can repair its proposal.
+/// The chunks of the latest plan with parity, and those of the polled block for as long as the plans can repair its proposal.
 #[derive(Default)]
 pub struct CodedRounds {
     pub latest: Option<CodedRound>,

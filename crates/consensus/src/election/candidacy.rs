@@ -96,7 +96,8 @@ impl Candidacy {
     /// Returns the draw of the lottery that may run in `slot`, if its ticket is yet to be signed.
     pub fn start_ticket(&mut self, leadership: &Leadership, slot: Slot) -> Option<Draw> {
         let vacancy = leadership.get_vacancy(Slot::MAX)?;
-        let draw = vacancy.get_lottery(slot.max(vacancy.start + BID_SLOTS))?.draw;
+        let lottery = vacancy.get_lottery(slot.max(vacancy.start + BID_SLOTS));
+        let draw = leadership.find_advance_draw(slot).or(lottery.map(|lottery| lottery.draw))?;
         let is_new = self.ticket.is_none_or(|(known, _)| known != draw);
         is_new.then(|| self.ticket.insert((draw, None)).0)
     }
@@ -170,7 +171,9 @@ impl Candidacy {
         }
         let is_due = if is_standby { slot >= vacancy.get_recall_slot() } else { !is_ordered || turn.is_some() };
         let claim = leadership.find_claim(self.index, slot, slot).filter(|_| is_due && may_stand());
-        claim.map(Action::Claim).or_else(|| vacancy.get_lottery(slot).filter(|_| !is_ordered).map(Action::Bid))
+        let lottery =
+            vacancy.get_lottery(slot).filter(|&lottery| !is_ordered && !leadership.is_decided_in_advance(lottery));
+        claim.map(Action::Claim).or(lottery.map(Action::Bid))
     }
 
     /// Returns this node's bid in `draw`, if its ticket is low enough among `member_count` nodes.
@@ -214,8 +217,10 @@ pub fn create_bid_check(
     ledger: &Ledger,
     signer: &Arc<Signer>,
 ) -> Option<impl FnOnce() -> Option<Bid> + use<>> {
-    let (lottery, members) = (leadership.get_vacancy(slot)?.get_lottery(slot)?, ledger.committee().members());
-    let is_relevant = lottery.draw == bid.draw
+    let draw =
+        leadership.find_advance_draw(slot).or_else(|| Some(leadership.get_vacancy(slot)?.get_lottery(slot)?.draw))?;
+    let members = ledger.committee().members();
+    let is_relevant = draw == bid.draw
         && members.contains(bid.candidate)
         && leadership.bids().is_lowest(&bid)
         && is_ticket_low(&bid.ticket, members.len());

@@ -56,16 +56,26 @@ pub fn list_bid_windows(timing: &Timing, slot: Slot) -> impl Iterator<Item = (Gr
     })
 }
 
-/// The lowest verified bids of the latest draws.
+/// The lowest verified bids of the latest draws, each with the number of owner frames in which it was heard.
 #[derive(Clone, Debug, Default)]
-pub struct Bids(Vec<Bid>);
+pub struct Bids(Vec<(Bid, u8)>);
 
 impl Bids {
     const MAX_DRAW_COUNT: usize = 4;
 
     /// Returns the lowest bid of `draw`.
     pub fn find_lowest(&self, draw: Draw) -> Option<&Bid> {
-        self.0.iter().find(|bid| bid.draw == draw)
+        self.0.iter().map(|(bid, _)| bid).find(|bid| bid.draw == draw)
+    }
+
+    /// Returns in how many owner frames the lowest bid of `draw` was heard (rule L12).
+    pub fn count_advance_frames(&self, draw: Draw) -> u8 {
+        self.0.iter().find(|(bid, _)| bid.draw == draw).map_or(0, |&(_, count)| count)
+    }
+
+    /// Counts an owner frame with `bid`, if that is the lowest of its draw.
+    pub fn record_advance_frame(&mut self, bid: &Bid) {
+        self.0.iter_mut().filter(|(known, _)| known == bid).for_each(|(_, count)| *count = count.saturating_add(1));
     }
 
     /// Returns whether `bid` is lower than all others of its draw.
@@ -76,9 +86,9 @@ impl Bids {
     /// Keeps `bid` if it is the lowest of its draw.
     pub fn add_bid(&mut self, bid: Bid) {
         if self.is_lowest(&bid) {
-            self.0.retain(|known| known.draw != bid.draw);
+            self.0.retain(|(known, _)| known.draw != bid.draw);
             self.0.truncate(Self::MAX_DRAW_COUNT - 1);
-            self.0.insert(0, bid);
+            self.0.insert(0, (bid, 0));
         }
     }
 }

@@ -13,7 +13,7 @@ const MAX_CONTINUATION_BYTES: usize = 90;
 const MIN_SAMPLE_GRANT_COUNT: usize = 8;
 
 impl Leader {
-    fn allows_continuation(&self, context: &Context) -> bool {
+    pub(super) fn allows_continuation(&self, context: &Context) -> bool {
         // A slow disk needs the certificate early, for the reservation of the next vote (rule V6).
         !self.has_continuation_failed && self.allows_parity(context) && context.vote_us < SLOT_US
     }

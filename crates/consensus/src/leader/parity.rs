@@ -46,9 +46,9 @@ const HEARD_SHARE_TOLERANCE: f32 = 0.08;
 const MAX_DOUBTED_FRAME_COUNT: usize = 3;
 
 impl Leader {
-    /// Adds the parity that `nodes` lack to restore the proposal of a large block.
+    /// Adds the parity that `nodes` lack to restore an inline proposal.
     pub(super) fn add_parity_repair(&self, context: &Context, nodes: NodeSet, planner: &mut Planner) {
-        let Some(poll) = self.poll.as_ref().filter(|poll| poll.is_inline && poll.is_coded) else { return };
+        let Some(poll) = self.poll.as_ref().filter(|poll| poll.is_inline) else { return };
         let is_quorum_late = self.is_polling && poll.count_missing_votes() > 0 && poll.pass_count > 1;
         // A false report must cost no more than the proposal's symbols would.
         let count_frames = |node| {
@@ -59,7 +59,7 @@ impl Leader {
             Some(frame_count.min(if is_believed { poll.source_count } else { MAX_DOUBTED_FRAME_COUNT }))
         };
         if let Some(frame_count) = nodes.difference(&poll.get_signers()).iter().filter_map(count_frames).max() {
-            planner.add_parity_repair(frame_count, self.is_polling && self.pass_count > 0);
+            planner.add_parity_repair(frame_count, poll.is_coded, self.is_polling && self.pass_count > 0);
         }
     }
 }

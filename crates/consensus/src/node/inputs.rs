@@ -107,7 +107,7 @@ impl Core for Node {
                 list.into_iter().for_each(|(owner, signed)| self.apply_neighbor_list(owner, *signed))
             }
             Computed::OtherResult(result) => self.apply_other_result(result),
-            Computed::Bid(Some(bid)) => self.grid.leadership.add_bid(bid),
+            Computed::Bid(Some(bid)) => self.add_verified_bid(bid),
             Computed::SubmissionNumber(draw, ticket) => self.candidacy.set_ticket(draw, ticket),
             Computed::Attestation(block) => block.iter().for_each(|block| self.apply_attestation(block)),
             Computed::Offer(offer) => {

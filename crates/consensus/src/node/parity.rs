@@ -46,6 +46,7 @@ impl Node {
     /// Starts or ends a round with parity, when `schedule` with the identifier `id` replaces `previous`.
     pub(super) fn update_coded_round(&mut self, schedule: &Schedule, id: ObjectId, previous: Option<&Plan>) {
         let (plan, rounds) = (&schedule.plan, &mut self.grid.coded_rounds);
+        let parity = plan.find_inline_proposal().and_then(|inline| inline.parity.as_ref());
         if plan.has_parity() && !schedule.chunks.is_empty() {
             let last_chunk = schedule.windows.iter().rfind(|window| matches!(window.duty, Duty::Chunk(_)));
             let signers = plan.find_grants().map(|grants| grants.signers).unwrap_or_default();
@@ -56,8 +57,8 @@ impl Node {
             rounds.replace_latest(round);
         } else if previous.is_none_or(|previous| previous.has_proposal() || previous.leader != plan.leader) {
             rounds.replace_latest(None);
-        } else if let Some((round, codes)) = rounds.latest.as_mut().zip(plan.find_large_block_codes()) {
-            round.naming = plan.proposal.map(|id| (id, codes.to_vec()));
+        } else if let Some((round, parity)) = rounds.latest.as_mut().zip(parity) {
+            round.naming = plan.proposal.map(|id| (id, parity.codes.clone()));
         } else if let Some(round) = rounds.latest.as_mut().filter(|_| plan.has_parity()) {
             round.extension_start = Some(schedule.start);
         }
@@ -132,6 +133,13 @@ impl Node {
         };
         let is_due = plan.is_obeyed() && (round.chunks_end < start || !round.code.is_small()) && start < end;
         is_due.then(|| self.build_parity(start, self.timing.get_owner_body_bytes()))?
+    }
+
+    /// Returns whether this leader lacks chunks of a small block at `time`, and owners still send parity over them. That
+    /// is quicker than a second pass, and also brings the batches of the contention windows.
+    pub(super) fn awaits_owner_parity(&self, time: GridTime) -> bool {
+        self.find_collecting_code().is_some_and(|code| code.is_small() && code.lacks_covered_chunk())
+            && self.schedule().is_some_and(|schedule| time < schedule.end + OWNER_PARITY_US)
     }
 
     /// Returns whether the current plan has the chunks of a large block, so that the next may add parity over them.

@@ -32,10 +32,12 @@ impl Continuation {
                 Section::Pause(_)
                     | Section::Batches(_)
                     | Section::Contention(_)
+                    | Section::Reserved(_)
                     | Section::Parity { .. }
                     | Section::Nack(_)
                     | Section::Forward { .. }
                     | Section::Repair(_)
+                    | Section::ParityRepair(_)
                     | Section::Votes { uses_owner_windows: false, .. }
                     | Section::Reports { .. }
             )

@@ -1,7 +1,8 @@
-//! The mechanisms that shorten a round on a clean channel (rules A4, D9, E7 and G4).
+//! The mechanisms that shorten a round on a clean channel (rules A4, D9, E7, E9 and G4).
 
 use slotledger_consensus::batch::{Envelope, MAC_BYTES, PAIR_KEY_DOMAIN};
 use slotledger_consensus::dissemination::erasure::{Encoder, compute_object_id, get_repair_index};
+use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::get_plan_message;
 use slotledger_consensus::wire::*;
 use slotledger_core_api::Core;
@@ -256,6 +257,57 @@ fn an_entry_that_arrives_after_the_plan_still_uses_its_windows() {
         let has_rows = |frame: &Frame| matches!(frame, Frame::Chunk(data) if data.len() > 1 + MAC_BYTES);
         assert!(script.host.frames.iter().any(has_rows), "grant for depot {depot}: {:?}", script.host.frames);
     }
+}
+
+/// Starts a poll in which the target reports, and which then has one reservation window. `relay` sends its summary.
+fn start_reserving_poll(script: &mut Script, relay: NodeIndex) -> ObjectId {
+    let lease = script.ensure_lease();
+    let object = encode(&Proposal { height: 2, lease: Lease { end: lease.end - 1, ..lease }, motion: Motion::Renew });
+    let reporters = NodeSet::new();
+    let sections = vec![
+        Section::Inline(InlineProposal::new(&object, 40, None)),
+        Section::Reservations(1),
+        Section::Votes { voters: NodeSet::from_iter([TARGET]), uses_owner_windows: false },
+        Section::Pause(500),
+        Section::Reports { reporters, aggregate_count: 1, spacing_ms: 50, summary_count: 1, summary_bytes: 30 },
+    ];
+    let id = compute_object_id(&object);
+    script.send_plan(Plan { proposal: Some(id), relays: vec![relay], sections, ..Plan::default() }, LEADER);
+    script.host.wait_until(|host| host.frames.iter().any(|frame| matches!(frame, Frame::Vote(..))));
+    id
+}
+
+fn count_chunks(script: &Script) -> usize {
+    script.host.frames.iter().filter(|frame| matches!(frame, Frame::Chunk(_))).count()
+}
+
+#[test]
+fn an_entry_that_arrives_after_the_report_reserves_a_contention_window() {
+    // Without the reservation, the depot sends three copies in shared windows.
+    for (reserved_bitmap, expected_count) in [(1, 1), (0, 3), (2, 3)] {
+        let mut script = Script::new();
+        let id = start_reserving_poll(&mut script, 2);
+        script.submit_issues(&[1]);
+        script.finish_plan();
+        assert_eq!(count_chunks(&script), 1);
+        let grants = Grants { parent: get_hash_prefix(&script.get_ledger().block_hash()), ..Grants::default() };
+        let sections = vec![Section::Batches(grants), Section::Contention(8), Section::Reserved(reserved_bitmap)];
+        script.run_plan(Plan { proposal: Some(id), sections, ..Plan::default() });
+        assert_eq!(count_chunks(&script), expected_count, "reserved_bitmap {reserved_bitmap}");
+    }
+}
+
+#[test]
+fn a_depot_with_a_request_reserves_nothing_and_relays_the_reservations_that_it_hears() {
+    let mut script = Script::new();
+    script.submit_issues(&[1]);
+    start_reserving_poll(&mut script, TARGET);
+    let windows = &script.host.node.schedule().unwrap().windows;
+    let start = windows.iter().find(|window| window.duty == Duty::Reservation(0)).unwrap().start;
+    script.host.deliver_frame_at(start, &Frame::Chunk(Vec::new()));
+    script.finish_plan();
+    assert_eq!(count_chunks(&script), 0);
+    assert!(script.host.frames.iter().any(|frame| matches!(frame, Frame::Summary(it) if it.reservations == 1)));
 }
 
 /// Polls the target to finalize a block with a batch of `depot`. A relay then sends a sum that makes a quorum with the

@@ -4,7 +4,7 @@ use slotledger_crypto::{Digest, NodeIndex};
 use slotledger_link::GridTime;
 
 use super::Leadership;
-use crate::election::lottery::{Bids, LOTTERY_SLOTS, PERIOD_SLOTS};
+use crate::election::lottery::{Bids, LOTTERY_SLOTS, Lottery, PERIOD_SLOTS};
 use crate::election::standby::{Ending, is_promotion_due};
 use crate::election::term::{Term, is_recall};
 use crate::election::vacancy::{FIRST_PLAN_SLOTS, Vacancy, VacancyCause};
@@ -14,6 +14,8 @@ use crate::wire::{Bid, Claim, Draw, Lease};
 const HOUR_SLOTS: Slot = 36_000;
 /// A silence timeout ends on a multiple of this, so that nodes agree on it although they heard different last frames.
 const SILENCE_QUANTUM_SLOTS: Slot = 6;
+/// The share of the longest term after which owners bid for the next. A busy leader's airtime ends its term early.
+const ADVANCE_TERM_PERCENT: Slot = 50;
 
 impl Leadership {
     /// Opens a vacancy if one is due in `slot`.
@@ -123,6 +125,23 @@ impl Leadership {
         self.bids.add_bid(bid);
     }
 
+    /// Counts an owner frame with `bid`, if that is the lowest of its draw.
+    pub fn record_advance_frame(&mut self, bid: &Bid) {
+        self.bids.record_advance_frame(bid);
+    }
+
+    /// Returns the draw of the next term, if the current one is long by `slot` and no coordinator follows it (rule L12).
+    pub fn find_advance_draw(&self, slot: Slot) -> Option<Draw> {
+        let tenure = self.get_tenure_at(GridTime::of_slot(slot)).filter(|_| self.is_certified())?;
+        let is_due = slot >= tenure.start + self.timing.get_max_term_slots() * ADVANCE_TERM_PERCENT / 100;
+        (is_due && self.get_reserved_slots() == 0).then_some(Draw::Term(tenure.term.wrapping_add(1)))
+    }
+
+    /// Returns whether bids in advance have decided `lottery`, so that its winner starts at once.
+    pub fn is_decided_in_advance(&self, lottery: Lottery) -> bool {
+        self.is_handover_due() && self.bids.count_advance_frames(lottery.draw) > 0
+    }
+
     /// Loads the key of the fallback order from the block at `key_height`, if that has changed (rule L6).
     pub fn update_order_key(&mut self, key_height: u64, load_key: impl FnOnce(u64) -> Digest) {
         self.fallback.update_key(key_height, load_key);
@@ -157,7 +176,8 @@ impl Leadership {
                 return turn.map(|_| create_claim(slot / PERIOD_SLOTS));
             }
         }
-        let lottery = vacancy.get_lottery(slot).filter(|lottery| slot == lottery.start + LOTTERY_SLOTS)?;
+        let get_delay = |lottery: Lottery| if self.is_decided_in_advance(lottery) { 0 } else { LOTTERY_SLOTS };
+        let lottery = vacancy.get_lottery(slot).filter(|&lottery| slot == lottery.start + get_delay(lottery))?;
         let (Draw::Term(term) | Draw::Period(term)) = lottery.draw;
         (self.bids.find_lowest(lottery.draw)?.candidate == candidate).then(|| create_claim(term))
     }
