@@ -1,5 +1,7 @@
 # Capacity and overload
 
+[cheaper-large-rounds.md](cheaper-large-rounds.md) continues from here, with radio format 5.
+
 **Problem.** 420 entries/s passed and 500 did not, and under overload an accepted entry waited for up to 76 s. At 420 entries/s a round took 7.2 s for
 6,300 bytes of rows. The chunks took 1,660 ms of it. Forwarding them to the leader took 940 ms, and the proposal another 950 ms, both for the same losses.
 
