@@ -83,8 +83,14 @@ fn cluster_run_applies_every_outage_and_writes_a_record_that_checks() {
     let record = RunRecord::load(&directory.join("record")).unwrap();
     assert_eq!((record.metadata.mode, record.metadata.quorum), (Mode::Cluster, 5));
     // Depots 0, 1 and 2 keep their disks and are never hostile.
-    let mut intact_entries = record.entries.iter().enumerate().filter(|(row_index, _)| row_index % 7 < 3);
-    assert_eq!(intact_entries.find(|(_, entry)| entry.commit_us.is_none()), None);
+    let list_entries = |depot: usize| record.entries.iter().enumerate().skip(depot).step_by(7);
+    // A node accepts entries again once it may vote. With depot 3 or 4, a quorum runs for the last 45 s of depot 6's silence.
+    let has_quorum = [(3, 38_000_000), (4, 48_000_000)].into_iter().any(|(depot, restart_us)| {
+        list_entries(depot).filter_map(|(_, entry)| entry.accepted_us).any(|it| (restart_us..80_000_000).contains(&it))
+    });
+    let deadline_us = if has_quorum { 125_000_000 } else { i64::MAX };
+    let mut intact_entries = (0..3).flat_map(list_entries);
+    assert_eq!(intact_entries.find(|(_, entry)| entry.commit_us.is_none_or(|time_us| time_us > deadline_us)), None);
     assert_eq!(fs::read_dir(directory.join("record")).unwrap().count(), 6);
 }
 
