@@ -35,10 +35,21 @@ pub fn is_beacon_slot(slot: u32, need: BeaconNeed, demand: Demand) -> bool {
     slot.is_multiple_of(if demand == Demand::Urgent { 2 * interval } else { interval })
 }
 
-pub fn is_grant_slot(slot: u32, demand: Demand, is_grant_urgent: bool) -> bool {
-    let interval = match demand {
-        _ if is_grant_urgent => 2,
-        Demand::Urgent => 10,
+/// How much other members need this node's key grants, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GrantNeed {
+    /// No running member is known to lack the key of a recent rotation.
+    Steady,
+    /// Some member is.
+    Raised,
+    /// A laggard lacks the key to which the others are switching.
+    Immediate,
+}
+
+pub fn is_grant_slot(slot: u32, need: GrantNeed, demand: Demand) -> bool {
+    let interval = match (need, demand) {
+        (GrantNeed::Immediate, _) => 2,
+        (GrantNeed::Steady, Demand::Urgent) => 10,
         _ => 4,
     };
     slot % interval == 1
