@@ -100,10 +100,6 @@ impl Health {
         self.is_resuming
     }
 
-    pub fn is_refusing_entries(&self, now: LocalTime) -> bool {
-        now < self.refusal_end
-    }
-
     pub fn is_sync_overdue(&self, now: LocalTime) -> bool {
         now - self.sync_time > SYNC_TIMEOUT_US
     }
@@ -168,11 +164,11 @@ impl Health {
         self.sync_time = now;
     }
 
-    /// Refuses entries if the process `has_paused`, until a plan can have shown how far this node lags (rule F2).
+    /// Refuses entries if the process `has_paused`, until a plan can have shown a lag, and that has ended (rule R8).
     pub fn update_pause(&mut self, has_paused: bool, is_lagging: bool, timing: &Timing, now: LocalTime) {
         if has_paused {
             self.refusal_end = now + i64::from(timing.get_entry_timeout_slots()) * SLOT_US;
         }
-        self.is_resuming = self.is_refusing_entries(now) || self.is_resuming && is_lagging;
+        self.is_resuming = now < self.refusal_end || self.is_resuming && is_lagging;
     }
 }

@@ -43,7 +43,7 @@ impl Core for Node {
         if entry.get_offline_tag().is_none() {
             self.check_admission()?;
             self.detect_pause();
-            if self.health.is_refusing_entries(self.now) {
+            if self.health.is_resuming() {
                 return Err(SubmitError::OutOfSync);
             }
             let model = self.chain.load_model(self.chain.height() + 1);

@@ -163,3 +163,17 @@ fn a_laggard_commits_an_overheard_block_with_the_certificate_from_its_plan() {
         assert_eq!(script.get_ledger().height(), expected_height);
     }
 }
+
+/// Otherwise the node would complain at once, and end the term of the leader that has just served it.
+#[test]
+fn timeouts_of_stored_entries_start_with_the_recovery() {
+    let mut script = Script::new();
+    script.host.disk.pending_entries = vec![(1, create_issue(1))];
+    script.host.restart_node();
+    script.host.skip_time(40_000_000);
+    script.commit_boot_entry();
+    let recovery_us = script.host.now_us;
+    assert_eq!(script.wait_for_unscheduled_batch(), [create_issue(1)]);
+    let wait_us = script.host.now_us - recovery_us;
+    assert!(wait_us > 5_000_000, "the entry is overdue {wait_us} us after the recovery");
+}

@@ -158,7 +158,7 @@ impl Node {
 
     /// Returns whether the next tick is so late that the process must have been paused.
     pub(in crate::node) fn has_paused(&self, now: LocalTime) -> bool {
-        (now - self.next_tick) / SLOT_US > self.timing.get_short_term_slots().into()
+        (now - self.next_tick) / SLOT_US > self.timing.get_max_lease_slots().into()
     }
 
     pub(in crate::node) fn build_status(&self, now: LocalTime) -> Status {
