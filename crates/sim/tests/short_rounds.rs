@@ -56,14 +56,15 @@ fn follower_that_misses_the_parity_of_a_small_block_gets_parity_instead_of_the_p
 
 #[test]
 fn leader_that_misses_the_parity_of_a_small_block_mostly_needs_no_second_pass() {
-    let scenario = create_load(NODE_COUNT, 50.0, 400);
-    let mut observer = PlanObserver::new(&scenario, 55..400);
+    let scenario = create_load(NODE_COUNT, 50.0, 110);
+    let mut observer = PlanObserver::new(&scenario, 55..110);
     let has_second_pass = |_: &usize| {
         observer.drop_parity(has_parity, |leader| leader);
         !observer.wait_for_plan().plan.has_proposal()
     };
-    let pass_count = (0..SAMPLE_COUNT).filter(has_second_pass).count();
-    assert!(pass_count <= SAMPLE_COUNT / 4, "{pass_count} second passes in {SAMPLE_COUNT} rounds");
+    // If the followers took the wait for a missed plan, the channel would seem to fade, and the plans would lack parity.
+    let pass_count = (0..2 * SAMPLE_COUNT).filter(has_second_pass).count();
+    assert!(pass_count <= SAMPLE_COUNT / 2, "{pass_count} second passes");
 }
 
 #[test]

@@ -19,7 +19,7 @@ const MAX_ZERO_COUNT: usize = 2;
 /// A laggard's chunk may be invalid by itself, but wrong parity spoils more chunks than this.
 const MAX_INVALID_DEPOT_COUNT: usize = 2;
 /// Owners send parity for this long after the start of the proposal's plan, which is about its own transfer.
-const OWNER_PARITY_US: i64 = 3 * SLOT_US;
+pub(super) const OWNER_PARITY_US: i64 = 3 * SLOT_US;
 
 /// Returns the proposal in `inline`, if its identifier is `id` with one of `certificates` and with the chunks of `code`.
 fn expand_proposal(
