@@ -123,6 +123,9 @@ pub struct PeerStatus {
     pub heard_age_us: Option<i64>,
     /// The height that it last reported.
     pub height: Option<u64>,
+    /// The height in its last heartbeat, and the time since. Unlike `height`, it is never inferred from a reply to a plan.
+    #[serde(skip)]
+    pub heartbeat: Option<(u64, i64)>,
     /// The major, minor and patch version of its software.
     pub software_version: Option<[u8; 3]>,
     /// Why it takes no part although it transmits.

@@ -20,25 +20,34 @@ pub(crate) struct LagMonitor {
     last_lag: Option<(StaleReason, i64)>,
     /// The first verified height that the node still lacks, and the monotonic time at which it learned of it.
     awaited_height: Option<(u64, i64)>,
+    /// The monotonic time since which every status has shown a lag.
+    lag_start_us: Option<i64>,
+    /// The node's height at the last status, if that showed a stall.
+    stalled_height: Option<u64>,
 }
 
 impl LagMonitor {
     pub fn find_reason(&mut self, ledger: &Ledger, status: &Status, now_us: i64) -> Option<StaleReason> {
         let is_behind = self.update_awaited_height(ledger.height(), status.verified_height, now_us);
+        let is_stalled =
+            matches!(status.state, State::NoQuorum | State::Electing | State::Stalled) && status.local_fault.is_none();
+        let earlier_height = std::mem::replace(&mut self.stalled_height, is_stalled.then_some(ledger.height()));
+        let lag_duration_us = self.lag_start_us.map(|time_us| now_us - time_us);
         let reason = match status.state {
             _ if status.is_resuming || is_behind => StaleReason::Lagging,
             State::CatchingUp => StaleReason::Lagging,
             State::Synchronizing => StaleReason::CutOff,
-            State::NoQuorum | State::Electing | State::Stalled if status.local_fault.is_none() => {
-                if !is_cut_off(ledger, status) {
-                    let lag = self.last_lag.filter(|(_, time_us)| now_us - time_us < LAG_EXTENSION_US);
-                    return lag.map(|(reason, _)| reason);
-                }
-                StaleReason::CutOff
+            _ if is_stalled && is_cut_off(ledger, status, lag_duration_us) => StaleReason::CutOff,
+            // A block that arrives during a stall has committed earlier, and more may follow it.
+            _ if is_stalled && earlier_height.is_some_and(|height| height < ledger.height()) => StaleReason::Lagging,
+            _ => {
+                let lag = self.last_lag.filter(|(_, time_us)| is_stalled && now_us - time_us < LAG_EXTENSION_US);
+                self.lag_start_us = self.lag_start_us.filter(|_| lag.is_some());
+                return lag.map(|(reason, _)| reason);
             }
-            _ => return None,
         };
         self.last_lag = Some((reason, now_us));
+        self.lag_start_us.get_or_insert(now_us);
         Some(reason)
     }
 
@@ -52,13 +61,19 @@ impl LagMonitor {
 }
 
 /// Returns whether the members that are not known to lack later blocks could form a quorum.
-fn is_cut_off(ledger: &Ledger, status: &Status) -> bool {
+///
+/// A peer's reply to a plan shows only its least height. So during a lag of `lag_duration_us`, a peer also needs a
+/// heartbeat from that time.
+fn is_cut_off(ledger: &Ledger, status: &Status, lag_duration_us: Option<i64>) -> bool {
     let (committee, heights) =
         (ledger.committee(), ledger.height().saturating_sub(MAX_PEER_LAG_BLOCKS)..=ledger.height());
     let is_level = |peer: &&PeerStatus| {
         status.heard_nodes.contains(peer.depot)
             && peer.problem != Some(PeerProblem::DiskLost)
             && peer.height.is_some_and(|height| heights.contains(&height))
+            && lag_duration_us.is_none_or(|duration_us| {
+                peer.heartbeat.is_some_and(|(height, age_us)| heights.contains(&height) && age_us <= duration_us)
+            })
     };
     let level_count = status.peers.iter().filter(is_level).count() + 1;
     committee.members().len() >= committee.quorum() + level_count

@@ -405,6 +405,34 @@ fn node_in_a_stall_lags_only_if_the_depots_that_it_does_not_hear_at_its_height_a
 }
 
 #[test]
+fn lag_in_a_stall_ends_only_with_later_heartbeats_at_the_height_of_the_node() {
+    let mut depot = create_depot_with_history();
+    drop(open_storage(&depot).unwrap());
+    let mut view = depot.load_recovered_view(&Reader::open(&depot.config.data_dir).unwrap());
+    let (mut replica, first_height) = (Replica::new(depot.genesis.catalog()), view.ledger.height());
+    // The peer's replies always suggest the node's own height. `heartbeat` has its lead over `first_height` and its time.
+    for (time_s, is_heard, has_new_block, heartbeat, is_lagging) in [
+        (10, false, false, (0, 0), true),
+        (20, true, false, (0, 0), true),
+        (30, true, false, (0, 29), false),
+        (40, true, false, (0, 29), false),
+        (50, true, true, (0, 29), true),
+        (60, true, false, (0, 29), true),
+        (70, true, false, (1, 62), false),
+    ] {
+        if has_new_block {
+            depot.append_block(vec![(1, vec![depot.encode_entry(create_issue(1))])]);
+            view.ledger = depot.ledger.clone().into();
+        }
+        let heartbeat = Some((first_height + heartbeat.0, (time_s - heartbeat.1) * 1_000_000));
+        let peer = PeerStatus { depot: 2, height: Some(view.ledger.height()), heartbeat, ..PeerStatus::default() };
+        let heard_nodes = [1].into_iter().chain(is_heard.then_some(2)).collect();
+        let status = Status { state: State::NoQuorum, heard_nodes, peers: vec![peer], ..Status::default() };
+        assert_eq!(replica.find_lag_reason(&view, &status, time_s * 1_000_000).is_some(), is_lagging, "at {time_s} s");
+    }
+}
+
+#[test]
 fn lag_outlasts_a_pause_the_first_frames_of_a_returning_link_and_a_neighbour_that_lost_its_disk() {
     let depot = create_depot_with_history();
     drop(open_storage(&depot).unwrap());
@@ -417,7 +445,8 @@ fn lag_outlasts_a_pause_the_first_frames_of_a_returning_link_and_a_neighbour_tha
         (7, State::NoQuorum, false, None, false),
         (60, State::Ready, true, None, true),
     ] {
-        let peers = vec![PeerStatus { depot: 2, height: Some(view.ledger.height()), problem, ..PeerStatus::default() }];
+        let (height, heartbeat) = (Some(view.ledger.height()), Some((view.ledger.height(), 0)));
+        let peers = vec![PeerStatus { depot: 2, height, heartbeat, problem, ..PeerStatus::default() }];
         let status =
             Status { state, is_resuming, heard_nodes: [1, 2].into_iter().collect(), peers, ..Status::default() };
         assert_eq!(replica.find_lag_reason(&view, &status, time_s * 1_000_000).is_some(), is_lagging, "at {time_s} s");

@@ -70,11 +70,14 @@ impl Node {
                 (_, Profile { is_disk_lost: true, .. }) => Some(PeerProblem::DiskLost),
                 _ => is_behind.then_some(PeerProblem::Lagging),
             };
+            let get_age_us = |slot| Some((time? - GridTime::of_slot(slot)).max(0));
             PeerStatus {
                 depot,
-                heard_age_us: time
-                    .zip(peer.link.heard_slot())
-                    .map(|(time, slot)| (time - GridTime::of_slot(slot)).max(0)),
+                heard_age_us: peer.link.heard_slot().and_then(get_age_us),
+                heartbeat: match peer.progress.own_position() {
+                    Some(Position::Chain(height)) => Some(height).zip(get_age_us(peer.progress.heartbeat_slot())),
+                    _ => None,
+                },
                 height: peer.progress.estimate_height(),
                 software_version: peer.progress.profile().map(|profile| profile.software_version),
                 problem,
