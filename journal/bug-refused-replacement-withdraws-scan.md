@@ -9,3 +9,10 @@
 **Cost.** The queue can exceed its limit by one entry, also after a withdrawal that nothing replaces.
 
 **Test.** `entry_that_replaces_a_scan_is_accepted_with_its_withdrawal_at_a_full_queue` in `crates/consensus/tests/safety/batches.rs`.
+
+## The same with 503 at an open offline counter
+
+A model acting as tester sent such a row during an outage, on four unchanged processes. The withdrawal was an offline entry, which the core never refuses, and the row got 503. The scan was reversed, and nothing booked its goods.
+
+The withdrawal is now an offline entry only if its replacement is one, and the core judges both at one time
+(`withdrawal_is_exempt_from_the_admission_of_the_core_only_if_its_replacement_is`).

@@ -16,6 +16,9 @@ The threshold is in bytes because large baskets shorten the log. It was 100 entr
 | Keep the undo log during a backlog | Up to 10,000 records for each depot do not fit in a node's memory. |
 | Refuse to serve until the scan is decided | It closes the counter for a clerk's omission. |
 
+A second tester found that the cancellation of a scan which a tally row had replaced freed the allowance for a second scan of that card, whose verdict was "hand over".
+A scan whose goods were given is therefore never cancelled. Its row is refused anyway if the withdrawal would come too late (`second_scan_is_rejected_although_a_distant_row_replaces_the_first`).
+
 **Still open.** The scan may have committed as the outage began, without its node's knowledge. `distant_withdrawal_reverses_a_scan_that_committed_as_the_outage_began` is the expected failure.
 A scan is not cancelled either if a count of its item lies before the withdrawal, because another outcome of the scan could get that count rejected.
 

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use slotledger_http_api::{EntryReply, EntryStatus, create_bound_id, get_bound_depot};
+use slotledger_http_api::{EntryReply, EntryStatus, LOST_DECISION_REASON, create_bound_id, get_bound_depot};
 use slotledger_ledger::EntryRequest;
 
 use crate::client::{Client, EarlierTries};
@@ -46,6 +46,14 @@ impl Client {
                     self.history.record_generated_id(id)?;
                 }
                 result
+            }
+            // Height 0 precedes every lost disk and change of the key. The node has found no equal entry and recorded nothing.
+            Ok(reply)
+                if !is_own_id
+                    && recorded_height.is_some()
+                    && reply.verdict.reason.as_deref() == Some(LOST_DECISION_REASON) =>
+            {
+                post_entry(recorded_height)
             }
             Err(ClientError::PossibleRetry { height }) => {
                 // The node recorded nothing, so the next try is the first.

@@ -125,6 +125,27 @@ fn retry_of_a_given_id_states_its_own_first_try_before_it_reports_a_question() {
 }
 
 #[test]
+fn retry_of_a_given_id_states_its_own_first_try_before_it_reports_a_lost_decision() {
+    for (reason, expected_heights) in [
+        (slotledger_http_api::LOST_DECISION_REASON, &[None, Some(0), Some(5)][..]),
+        ("an equal entry has committed", &[None, Some(0)]),
+    ] {
+        let mut unknown_reply = create_entry_reply("unknown", None, None);
+        unknown_reply["reason"] = reason.into();
+        let mut replies = vec![create_session_reply(0), create_problem_reply(429, "full"), (200, unknown_reply)];
+        replies.extend((expected_heights.len() == 3).then(|| create_commit_reply(12)));
+        let (url, server) = start_server(replies);
+        let client = Client::new(&url, TOKEN).unwrap().allow_for_earlier_tries();
+        client.raise_height(5).unwrap();
+        client.submit_entry("a", &json!({"kind": "issue"}), 0).unwrap_err();
+        let status = client.submit_entry("a", &json!({"kind": "issue"}), 0).unwrap().status;
+        assert_eq!(status == EntryStatus::Committed, expected_heights.len() == 3, "{reason}");
+        let requests = server.join().unwrap().into_iter().skip(1);
+        assert_eq!(Vec::from_iter(requests.map(|it| it.body["first_tried_height"].as_u64())), expected_heights);
+    }
+}
+
+#[test]
 fn permanent_refusal_is_not_retried_and_keeps_its_detail() {
     let (url, server) =
         start_server(vec![create_session_reply(0), create_problem_reply(409, "id a has other content")]);

@@ -6,6 +6,10 @@ use utoipa::ToSchema;
 /// The most entries of one [`HandoverQuery`].
 pub const MAX_HANDOVER_QUERY_LENGTH: usize = 200;
 
+/// The `reason` of a scan that is `unknown` because its `first_tried_height` precedes a lost disk. The node has not recorded it.
+pub const LOST_DECISION_REASON: &str = "this scan was first sent before the node lost its disk, and may have been \
+    withdrawn or given on paper since; check the tally sheets, and scan the card again if the household still waits";
+
 /// Whether the goods of an entry may be handed over now.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Handover {

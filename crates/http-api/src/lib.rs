@@ -24,7 +24,8 @@ pub use entries::{
     Entries, EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict, create_bound_id, get_bound_depot,
 };
 pub use handover::{
-    Decision, DecisionKind, Handover, HandoverCode, HandoverQuery, Handovers, MAX_HANDOVER_QUERY_LENGTH,
+    Decision, DecisionKind, Handover, HandoverCode, HandoverQuery, Handovers, LOST_DECISION_REASON,
+    MAX_HANDOVER_QUERY_LENGTH,
 };
 pub use ledger::{
     AtHeight, Balances, Depots, Flags, Households, Lots, Messages, PendingProposals, ProposalPrediction,

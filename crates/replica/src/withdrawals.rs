@@ -58,7 +58,10 @@ pub(crate) fn predict_targets<S: Store>(
 /// Returns the indexes of the scans in `queue` that are replaced on air, because their withdrawals could come too late.
 fn list_cancelled_scans(queue: &[Submission]) -> Vec<usize> {
     let find_scan = |(index, withdrawal): (usize, &Submission)| {
-        let target_id = withdrawal.get_withdrawn_id()?;
+        // The goods of such a scan have left, so it must keep the allowance from later scans. Its replacement was admitted
+        // only if the withdrawal comes in time.
+        let is_given = withdrawal.decision.as_ref()?.kind == DecisionKind::Given;
+        let target_id = withdrawal.get_withdrawn_id().filter(|_| !is_given)?;
         let scan_index = queue[..index].iter().position(|it| it.id.as_deref() == Some(target_id))?;
         let scan = Some(&queue[scan_index])
             .filter(|scan| scan.entry.is_scan() && exceeds_undo_log(&queue[scan_index..index]))?;

@@ -23,10 +23,6 @@ use crate::view::{StaleReason, View};
 /// The first rule version under which an offline withdrawal can reverse an offline issue.
 const OFFLINE_TARGET_RULE_VERSION: u32 = 5;
 
-/// Why the retry of a scan is not sent, if [`Replica::may_lack_decision`].
-pub(super) const LOST_DECISION_REASON: &str = "this scan was first sent before the node lost its disk, and may have been \
-    withdrawn or given on paper since; check the tally sheets, and scan the card again if the household still waits";
-
 type AdmissionResult<T, S> = Result<T, AdmissionError<<S as Store>::Error>>;
 
 impl Replica {
@@ -277,7 +273,9 @@ impl Replica {
         }
         let request = EntryRequest { target_id: Some(scan_id.into()), ..EntryRequest::new(EntryKind::Reverse) };
         let withdrawal_draft = Draft::new(request, draft.submitted_by.clone(), draft.role);
-        let entry = self.prepare_withdrawal(context, &scan)?;
+        // The core refuses no offline entry, so it would accept such a withdrawal and refuse the late issue.
+        let entry =
+            if is_offline_issue { self.prepare_withdrawal(context, &scan)? } else { ledger.create_withdrawal() };
         let decision = ScanDecision { replacement_id: Some(id.into()), ..ScanDecision::new(scan_id, kind) };
         self.collect_entry(context, (&withdrawal_id, &withdrawal_draft), entry, decision, submissions)?;
         Ok(scan)

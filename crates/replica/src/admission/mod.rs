@@ -19,7 +19,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use slotledger_core_api::{SubmissionNumber, SubmitError};
-use slotledger_http_api::{Role, get_bound_depot};
+use slotledger_http_api::{LOST_DECISION_REASON, Role, get_bound_depot};
 use slotledger_ledger::{AfterSequence, EncodedEntry, EntryKind, Movement, Outcome, RequestError};
 
 use self::attempt::Context;
@@ -79,7 +79,7 @@ impl Replica {
         }
         match ledger.resolve_request(request) {
             Ok(entry) if !is_unknown && self.may_lack_decision(attempt, &entry)? => {
-                return Ok(Admitted::Unknown(Some(decisions::LOST_DECISION_REASON.into())));
+                return Ok(Admitted::Unknown(Some(LOST_DECISION_REASON.into())));
             }
             Err(RequestError::UnknownItem(_) | RequestError::Quantity(_)) if is_unknown => {
                 return Ok(Admitted::Unknown(None));

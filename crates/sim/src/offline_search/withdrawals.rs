@@ -2,10 +2,10 @@
 
 use serde_json::{Value, json};
 use slotledger_http_api::Role;
-use slotledger_ledger::{DateReport, Entry};
-use slotledger_replica::{Attempt, Draft, Refusal, SubmissionState};
+use slotledger_ledger::{DateReport, Entry, Outcome};
+use slotledger_replica::{Attempt, Draft, Refusal, Store, SubmissionState};
 
-use super::{Backup, Depot, HOUSEHOLD_COUNT, OPENING_STOCK, QueuedEntry, World, create_genesis};
+use super::{Backup, Depot, HOUSEHOLD_COUNT, OPENING_STOCK, QueuedEntry, SHARE, World, create_genesis};
 
 /// More than the ledger's undo log holds for one depot.
 const DISTANT_ENTRY_COUNT: u64 = 3000;
@@ -226,6 +226,38 @@ fn row_does_not_replace_a_scan_that_is_too_old_to_be_reversed() {
     world.submit_request(0, row).unwrap();
     world.drain_queues();
     assert_eq!(world.get_ledger().get_stock(0, 0), stock);
+}
+
+#[test]
+fn withdrawal_is_exempt_from_the_admission_of_the_core_only_if_its_replacement_is() {
+    let (mut world, mut row) = World::create_with_tally_row();
+    let (scan_id, _) = world.submit_request(0, create_issue()).unwrap();
+    world.start_outage();
+    row["replaces_id"] = json!(scan_id);
+    let (row_id, _) = world.submit_request(0, row).unwrap();
+    for id in [format!("{scan_id}-withdrawal"), row_id] {
+        let Ok(submission) = world.depots[0].disk.find_submission(&id);
+        assert_eq!(submission.unwrap().entry.get_offline_tag(), None, "{id}");
+    }
+}
+
+#[test]
+fn second_scan_is_rejected_although_a_distant_row_replaces_the_first() {
+    let (mut world, mut row) = World::create_with_tally_row();
+    let (mut scan, limit) = (create_issue(), SHARE * (1 + (HOUSEHOLD_COUNT - 1) % 4));
+    (scan["quantity"], row["quantity"]) = (json!(limit), json!(limit));
+    let [first_id, second_id] = [(); 2].map(|()| world.submit_request(0, scan.clone()).unwrap().0);
+    for _ in 0..1100 {
+        world.submit_request(0, json!({"kind": "receive", "item": "rice", "quantity": 1})).unwrap();
+    }
+    row["replaces_id"] = json!(first_id);
+    world.submit_request(0, row).unwrap();
+    let clock = world.get_clock();
+    world.depots[0].review_state(true, clock);
+    world.drain_queues();
+    let state = world.depots[0].find_state(&second_id);
+    assert!(matches!(state, Some(SubmissionState::Committed(_, Outcome::Rejected(_)))), "{state:?}");
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK + 1100 - limit);
 }
 
 #[test]
