@@ -14,7 +14,7 @@ own program retried it, and the node told it to hand the goods over. A marked of
 | The data directory covers the record, or the node never had a decision | Are admitted as before |
 | It is empty or a backup, and the node has had a decision | The recovery point are `unknown`. A backup's undecided scans end so too. |
 | The record is missing or a copy | The recovery point are `unknown` |
-| The key is new | The change of the key are `unknown`. Entries that an operator moves from the former node state a later height, and are admitted. |
+| The key is new | The change of the key are `unknown`. Scans that an operator moves from the former node are admitted only if that node has the block of the change. |
 
 `node.unbooked` also keeps the paper marks of its entries. Both new fields fit into the zero padding of `node.offline`, so its format stays 1.
 

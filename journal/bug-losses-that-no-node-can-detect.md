@@ -1,6 +1,6 @@
 # Four losses that no node can detect
 
-**Found by** models acting as testers. For each, two histories give the node the same bytes and frames, and need different actions. These arguments are a model's, and no second reader has checked them.
+**Found by** models acting as testers. For each, two histories give the node the same bytes and frames, and need different actions. These arguments are a model's. A second model has checked them, and has added [what they do not exclude](#what-the-arguments-do-not-exclude).
 
 ## A false `absent`
 
@@ -33,3 +33,12 @@ and then both were lost and the data directory restored from a backup. Committin
 It ends as `unknown`, nobody is told to hand it over, and a new scan serves the household.
 
 Binding the database to its inode was considered. A backup that is written over the existing files keeps their inodes, so it would pass for the first history.
+
+## What the arguments do not exclude
+
+| Loss | A fix that remains possible |
+|---|---|
+| A false `absent` | None. |
+| Damage to the last transaction | A client's entry in it is detected but lost. A second copy of every pending entry, as `node.unbooked` keeps of offline ones, would restore it for one more write. |
+| An old log that is cut short | None, since those releases have written the log. |
+| A deleted `node.offline` | The two histories are equal only because no other file has its content. A copy of it in `node.votes` would tell the deletion of one file from a restored backup, for one more sync for each offline entry. A copy of the whole key directory stays ambiguous. |

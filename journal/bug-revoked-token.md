@@ -27,3 +27,4 @@ The marker of a revocation was only in the data directory, so a lost data direct
 
 If both are lost, the node has the same bytes as one whose token was never revoked, and tokens never go on air. It could only void every token of a restored configuration.
 That would lock out the devices that must resend their offline entries, so the manual asks the supervisor to check the list instead.
+A second reader notes that this is a choice of the design: an entry with a hash of each revoked token would survive in the ledger. That needs a new kind of entry, and is not built.
