@@ -13,3 +13,14 @@ A count ends the shortage, and so the question. Taking every next delivery for t
 **Test.** `lost_delivery_that_is_entered_anew_after_its_handovers_gives_the_physical_stock`.
 
 **Cost.** One request field, `precedes_shortage`. A depot whose offline handovers never exceeded its stock meets no question. The offline counter itself does not ask.
+
+## Two wrong stocks with true answers
+
+Found by a model acting as second tester.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| `import` gave one answer to every delivery of a file, so none was true if only some had arrived | `--shortage-lines` names those | `only_the_named_deliveries_take_a_shortage_back` |
+| A retry with `"precedes_shortage": false` took the shortage back, because a cut-off node's height is the same before and after its handovers | The stated answer overrides the height | `retried_delivery_that_denies_preceding_the_shortage_takes_nothing_back` |
+
+The browser test is "asks whether a delivery that is entered anew has supplied the offline handovers".

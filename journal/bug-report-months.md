@@ -11,6 +11,18 @@ Found by models acting as testers.
 | A transfer that stated a later date than its arrival arrived before it left | Only an undated transfer was bounded by its arrival | A dated one is too | `transfer_that_states_a_later_date_than_its_arrival_leaves_on_that_of_the_arrival` |
 | `exceptions` omitted an offline entry that the ledger had rejected | A harmless resend is rejected too, and an archive has no reasons | It is listed once as `rejected_offline_entry`, unless a copy with its tag and content has applied | `exceptions_list_each_offline_entry_once_that_the_ledger_has_never_booked` |
 
-The second is still open if the earlier count had other unbooked documents. The entry would have to record which count first included it, and the node asks only about the last.
+## A superseded count with unbooked documents
+
+The second bug remained if the earlier count had other unbooked documents, because the node asked only about the last count.
 The figures cannot replace that fact: a delivery after the first count gives the same entries as one before it, with an equal loss and a later surplus.
-A question would need the superseded counts of the document's date. The state has only the last, and a search of the history for each late row makes a large import quadratic. It is not built.
+
+From rule version 5, the state keeps the dates of the last 32 counts of each depot and item that have stated unbooked documents. A document of such a date meets the question `counted_goods` about that count, as it would have before the next count.
+The entry carries one bit for each reclassification if any answer is no, and only the reports read it. A search of the node's history instead of that record would have made a large import quadratic, so it was not built.
+The test is `late_document_follows_a_count_of_its_day_that_had_other_unbooked_documents`. A document still precedes a count of its date that an earlier rule version booked, or that 32 such counts have followed.
+
+## Two more, found by a model acting as second tester
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A late delivery corrected February's count, and its reversal January's, so January closed 400 l too high | The reversal took any count of its target's date | It takes only one that its target could have corrected | `reversal_of_a_late_document_corrects_the_same_count` |
+| `distribution` counted the issues between the approval of a scheduled `undo-depots` and its due block, although the ledger refunded them | The reports used the position of the approval | They use the position at which the replay of the register executes it | `scheduled_undoing_covers_the_issues_up_to_its_due_block` |

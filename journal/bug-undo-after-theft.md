@@ -28,7 +28,9 @@ The state cannot know when a theft began, so either it orders every collection, 
 | Keep the charges of evicted records for some days | An honest busy depot pays the same 1 to 2 MB as with an entry number in each collection, and a slow thief outlasts any retention. Not built. |
 | **The operation lists the honest issues of the first date, grouped by basket** | Chosen. `admin propose` reads them from the movement feed, and only if the ledger would reject the operation without them. |
 
-The ledger refunds the depot's usages from that date on, except for the listed quantities. A false list can only lower a refund. Replacements and provisional changes have their
+The ledger refunds the depot's usages from that date on, except for the listed quantities. A false list can only lower a refund.
+The list first had no dates of handover. A model acting as tester let the thief book a late issue of the previous period for a household that had honestly collected that day, and reverse the honest issue: the listed quantity went to the older usage, and the honest one was refunded.
+Each basket now has its date, and keeps only usages of that period (`late_issue_of_a_long_theft_does_not_displace_an_honest_issue_of_another_period`). Replacements and provisional changes have their
 sequence numbers in the state, so both forms now select them there and not in the log. A list beyond the 31 kB of a message is refused, and only `--since` is then left. By calculation that is about 2,500 issues with printed cards.
 
 ## A thief's reversals

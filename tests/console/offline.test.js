@@ -8,6 +8,7 @@ import { join } from "node:path";
 import { after, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
+  answerQuestion,
   assertVerdict,
   clickButton,
   locateCard,
@@ -234,4 +235,31 @@ it("resends a device's handovers after a lost disk; each lost with its device co
   await serveCard(page, 17, "Hand over");
   // Three rations have left the store.
   await waitUntil(async () => assert.equal(await getStock(), openingStock - 2 * 10));
+});
+
+it("asks whether a delivery that is entered anew has supplied the offline handovers", async (test) => {
+  await stateDay(2 * PERIOD_DAYS);
+  await node.commitEntry({ kind: "write_off", item: "kerosene", quantity: await getStock(), occurred_on: "now" });
+  const [lostPage, page] = [await openAs(test, "clerk", "Stock"), await openAs(test, "supervisor", "Counter")];
+  await setBasket(page, RATION);
+  radio.isConnected = false;
+  await submitReceipt(lostPage, "kerosene", "50");
+  await waitUntil(async () =>
+    assert.equal((await node.sendRequest("entries?status=pending&allow_stale=true")).entries.length, 1),
+  );
+  await lostPage.close();
+  await clickButton(page, "Open the offline counter");
+  await waitForText(locatePanel(page), /is open/);
+  await serveCard(page, 13, "Hand over offline");
+
+  await node.kill();
+  await rm(node.dataDirectory, { recursive: true });
+  node.start();
+  radio.isConnected = true;
+  await stateDay(dayIndex);
+  await waitUntil(async () => assert.equal(await otherNode.getUsedQuantity(13, "kerosene"), 10));
+  await openPage(page, "Stock");
+  await submitReceipt(page, "kerosene", "50");
+  await answerQuestion(page, /more than the booked stock: 10 l of kerosene/i, "Yes, it was here during the outage");
+  await waitUntil(async () => assert.equal(await getStock(), 40));
 });

@@ -99,6 +99,12 @@ impl EncodedEntry {
         self.get_facts().earlier_move_count
     }
 
+    /// Returns, for each reclassification of this entry, whether its goods moved after the superseded counts of their
+    /// date. It is empty if none did.
+    pub fn get_post_count_flags(&self) -> Vec<bool> {
+        self.get_facts().post_count_flags
+    }
+
     pub(crate) fn get_facts(&self) -> Facts {
         Facts::split_first(self.split_submitter().1).expect("an EncodedEntry is validated on construction").0
     }

@@ -101,6 +101,8 @@ struct Changes {
     replacements: HashMap<[CardNumber; 2], (EntryTime, u64)>,
     /// By the position of a replacement or a change of members, the nonce of the operation that undid it.
     undoing_nonces: HashMap<EntryTime, u64>,
+    /// By nonce, the position at which an `undo_depots` was last executed. A scheduled one has that of its due block.
+    undoing_times: HashMap<u64, EntryTime>,
     /// By replaced card, the nonce of the operation that undoes its replacement once no later one stands.
     deferred_nonces: HashMap<CardNumber, u64>,
     /// The position of the entry behind each change of members.
@@ -155,6 +157,11 @@ impl RegisterHistory {
     /// Returns the nonce of the officers' operation that undid the change of a card or household at `time`.
     pub fn find_undoing_nonce(&self, time: EntryTime) -> Option<u64> {
         self.changes.undoing_nonces.get(&time).copied()
+    }
+
+    /// Returns the position before which the `undo_depots` with `nonce` has undone entries, if it has come due.
+    pub fn find_undoing_time(&self, nonce: u64) -> Option<EntryTime> {
+        self.changes.undoing_times.get(&nonce).copied()
     }
 
     /// Returns every move of persons, oldest first.
@@ -218,6 +225,9 @@ impl RegisterHistory {
             let results = Vec::from_iter(executor.transaction.scan_writes::<OperationResult>(0..=u64::MAX));
             let mut new_results =
                 results.iter().map(|(_, result)| result).filter(|it| !known_nonces.contains(&it.nonce));
+            // It may fail here for lack of collections.
+            let undoings = new_results.clone().filter(|result| result.operation == "undo_depots");
+            changes.undoing_times.extend(undoings.map(|result| (result.nonce, time)));
             let is_undoing = |result: &&OperationResult| {
                 result.error.is_none()
                     && ["undo_depots", "restore_card", "revoke_households"].contains(&result.operation.as_str())

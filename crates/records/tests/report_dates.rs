@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde_json::{Value, json};
-use slotledger_ledger::{Acknowledgement, Date, EncodedEntry, Entry, Operation};
+use slotledger_ledger::{Acknowledgement, Date, EncodedEntry, Entry, Operation, PrepareError, QueuePreview};
 use slotledger_records::{
     archive::{Archive, ArchiveError},
     report::{
@@ -313,31 +313,55 @@ fn reversal_of_an_undated_entry_corrects_the_month_of_that_entry() {
     }
 }
 
-/// Returns the figures after a count on 31 January, and a delivery later on that day that is booked after the next count.
-fn list_figures_after_late_delivery(has_unbooked_documents: bool) -> [String; 3] {
+/// Books a count on 31 January and one on 7 February. Returns the chain, and a delivery of 31 January that only the second
+/// count has found.
+fn create_chain_with_late_delivery(has_unbooked_documents: bool) -> (Chain<Vec<u8>>, Value) {
     let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+    chain.history = Some(Vec::new());
     chain.append_date("2025-01-31".parse().unwrap());
     let mut count = create_count(OPENING_DIESEL);
     count["has_unbooked_documents"] = has_unbooked_documents.into();
     chain.apply_request(0, "Bao", count);
     chain.append_date("2025-02-07".parse().unwrap());
     chain.apply_request(0, "Bao", create_count(OPENING_DIESEL + 400));
-    let receipt = json!({"kind": "receive", "item": "diesel", "quantity": 400, "occurred_on": "2025-01-31"});
-    chain.apply_request(0, "Bao", receipt);
+    (chain, json!({"kind": "receive", "item": "diesel", "quantity": 400, "occurred_on": "2025-01-31"}))
+}
+
+fn list_adjusted_figures(mut chain: Chain<Vec<u8>>) -> [String; 3] {
     chain.append_date("2025-03-01".parse().unwrap());
     list_monthly_figures(chain, "count_adjustment,closing")
 }
 
 #[test]
 fn late_document_follows_a_count_of_its_day_that_found_all_documents_booked() {
-    assert_eq!(list_figures_after_late_delivery(false), ["0,20400"; 3]);
+    let (mut chain, receipt) = create_chain_with_late_delivery(false);
+    chain.apply_prepared_request(receipt);
+    assert_eq!(list_adjusted_figures(chain), ["0,20400"; 3]);
 }
 
 #[test]
-#[should_panic(expected = "known bug: a late document is taken to precede an earlier count of its day")]
 fn late_document_follows_a_count_of_its_day_that_had_other_unbooked_documents() {
-    let message = "known bug: a late document is taken to precede an earlier count of its day";
-    assert_eq!(list_figures_after_late_delivery(true), ["0,20400"; 3], "{message}");
+    for (answer_index, expected) in [(0, ["-400,20000", "400,20400", "0,20400"]), (1, ["0,20400"; 3])] {
+        let (mut chain, mut receipt) = create_chain_with_late_delivery(true);
+        let (request, history) = (serde_json::from_value(receipt.clone()).unwrap(), chain.history.as_ref().unwrap());
+        let result = QueuePreview::new(chain.ledger(), 0).prepare_entry(&request, &history[..]);
+        let Err(PrepareError::Question(question)) = result else { panic!("expected a question, got {result:?}") };
+        assert!(question.text.contains("arrive before the count") && question.text.contains("of 31 January"));
+        receipt.as_object_mut().unwrap().extend(question.answers[answer_index].fields.clone());
+        chain.apply_prepared_request(receipt);
+        assert_eq!(list_adjusted_figures(chain), expected);
+    }
+}
+
+#[test]
+fn reversal_of_a_late_document_corrects_the_same_count() {
+    for has_unbooked_documents in [false, true] {
+        let (mut chain, mut receipt) = create_chain_with_late_delivery(has_unbooked_documents);
+        receipt["is_counted"] = false.into();
+        let sequence = chain.apply_prepared_request(receipt);
+        chain.apply_prepared_request(json!({"kind": "reverse", "target_sequence": sequence, "is_counted": true}));
+        assert_eq!(list_adjusted_figures(chain), ["0,20000", "400,20400", "0,20400"], "{has_unbooked_documents}");
+    }
 }
 
 #[test]

@@ -399,3 +399,22 @@ fn issues_that_officers_undid_serve_nobody_and_are_exceptions() {
         );
     }
 }
+
+#[test]
+fn scheduled_undoing_covers_the_issues_up_to_its_due_block() {
+    let since: slotledger_ledger::Date = "2025-01-05".parse().unwrap();
+    for is_dated in [false, true] {
+        let mut chain = create_named_chain();
+        chain.append_date(since);
+        let effective_height = match is_dated {
+            true => slotledger_ledger::Proposal::encode_effective_date(since.add_days(1)),
+            false => chain.ledger().height() + 4,
+        };
+        chain.append_proposal(Operation::UndoDepots { depots: vec![1], since }, effective_height);
+        issue_beans(&mut chain, 1, "A-1", 1500);
+        chain.append_date(since.add_days(1));
+        issue_beans(&mut chain, 1, "B-2", 200);
+        let rows = build_distribution_report(&open_archive(chain), parse_month("2025-01"), Some(1)).unwrap().rows;
+        assert_eq!(format_rows("households,persons,quantity", &rows), ["1,2,0.2"], "is_dated: {is_dated}");
+    }
+}

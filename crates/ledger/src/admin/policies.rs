@@ -117,6 +117,8 @@ pub struct KeptCollections {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct KeptBasket {
+    /// The date of the handovers, which selects their ration periods. It precedes the booking for late issues.
+    pub issued_on: Date,
     /// The index of each item, and its quantity in base units.
     pub lines: Vec<(ItemIndex, u64)>,
     /// The card of each issue.

@@ -34,12 +34,15 @@ pub(crate) struct Facts {
     pub count: Option<CountFacts>,
     pub offline_tag: Option<OfflineTag>,
     /// From rule version 5, the depot's date when its node accepted a move of persons or its reversal, or a late or dated
-    /// issue that would then have applied, or the retry of an arrival that a handover with a shortage has overtaken.
+    /// issue that would then have applied, or an arrival that has supplied offline handovers with a shortage.
     pub accepted_on: Option<Date>,
     /// From rule version 5, which of the positions that its date permits a late or dated issue has, from 0.
     pub earlier_move_count: Option<u8>,
     /// From rule version 5, the goods with their expiry dates that the entry takes before other dates of their lots.
     pub chosen_parcels: Vec<(Line, Date)>,
+    /// From rule version 5, for each reclassification in the order of execution, whether its goods moved after the
+    /// superseded counts of their date. Only reports read it.
+    pub post_count_flags: Vec<bool>,
 }
 
 /// Whether the last counts already reflect the entry, for the goods whose dates do not decide that.
@@ -106,7 +109,10 @@ impl Answers {
 impl Facts {
     /// Returns whether any fact needs rule version 5.
     pub(crate) fn has_extension(&self) -> bool {
-        self.accepted_on.is_some() || self.earlier_move_count.is_some() || !self.chosen_parcels.is_empty()
+        self.accepted_on.is_some()
+            || self.earlier_move_count.is_some()
+            || !self.chosen_parcels.is_empty()
+            || !self.post_count_flags.is_empty()
     }
 
     /// Returns the prefix, which is empty if nothing is stated.
@@ -120,9 +126,16 @@ impl Facts {
                 write_line(&mut writer, line);
                 writer.write_date(*expires_on);
             }
+            let mut bytes = [vec![EXTENSION_BYTE], writer.into_bytes()].concat();
+            if !self.post_count_flags.is_empty() {
+                let mut writer = FieldWriter::new();
+                write_flags(&mut writer, &self.post_count_flags);
+                bytes.extend([EXTENSION_BYTE].into_iter().chain(writer.into_bytes()));
+            }
+            let (chosen_parcels, post_count_flags) = Default::default();
             let other_facts =
-                Self { accepted_on: None, earlier_move_count: None, chosen_parcels: Vec::new(), ..self.clone() };
-            return [vec![EXTENSION_BYTE], writer.into_bytes(), other_facts.to_bytes()].concat();
+                Self { accepted_on: None, earlier_move_count: None, chosen_parcels, post_count_flags, ..self.clone() };
+            return [bytes, other_facts.to_bytes()].concat();
         }
         if *self == Self::default() {
             return Vec::new();
@@ -159,8 +172,13 @@ impl Facts {
         let parcel_count: u8 = reader.read_golomb(0, "chosen_parcels")?;
         let read_parcel = |_| Ok((read_line(&mut reader)?, reader.read_date()?));
         let chosen_parcels = (0..parcel_count).map(read_parcel).collect::<Result<_, DecodeError>>()?;
-        let (facts, remainder) = Self::split_unextended(reader.into_remainder())?;
-        Ok((Self { accepted_on, earlier_move_count, chosen_parcels, ..facts }, remainder))
+        let (mut bytes, mut post_count_flags) = (reader.into_remainder(), Vec::new());
+        if let Some(mut reader) = bytes.strip_prefix(&[EXTENSION_BYTE]).map(FieldReader::new) {
+            post_count_flags = read_flags(&mut reader)?;
+            bytes = reader.into_remainder();
+        }
+        let (facts, remainder) = Self::split_unextended(bytes)?;
+        Ok((Self { accepted_on, earlier_move_count, chosen_parcels, post_count_flags, ..facts }, remainder))
     }
 
     fn split_unextended(bytes: &[u8]) -> Result<(Self, &[u8]), DecodeError> {

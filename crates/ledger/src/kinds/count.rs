@@ -116,6 +116,9 @@ impl Executor<'_> {
         let facts = facts.unwrap_or(CountFacts { has_unbooked_documents: true, ..CountFacts::default() });
         let difference = self.compute_difference(line, book_quantity, &facts)?;
         let count = self.create_last_count(item, facts);
+        if self.has_version_5_rules() && count.has_unbooked_documents && self.document.facts.count.is_some() {
+            self.record_incomplete_count(item, lot, &count);
+        }
         self.document.effects.replaced_count = Some((lot.cloned(), self.replace_last_count(item, lot, Some(count))));
 
         let (quantity, cause) = (difference.unsigned_abs(), MovementKind::CountAdjustment.into());
@@ -246,6 +249,7 @@ impl Executor<'_> {
         parcels: &[Parcel],
         is_surplus: bool,
     ) -> Result<(), Rejection> {
+        self.delete_incomplete_count(item, sequence);
         let replaced_count =
             self.transaction.get((self.depot, sequence)).and_then(|it: CountEffects| it.replaced_count);
         let lot = match (&replaced_count, parcels.first()) {

@@ -8,7 +8,8 @@ use super::{
     wording::{describe_count, describe_goods, name_goods},
 };
 use crate::{
-    Answer, Entry, ItemIndex, LotCode, Question, Rejection, Return,
+    Answer, Entry, ItemIndex, LotCode, Movement, MovementKind, Question, Rejection, Return,
+    execution::Preview,
     fields::{Answers, Facts},
     rules::{Document, Order, UndecidedGoods},
     state::CountOrigin,
@@ -36,7 +37,8 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         if preview.outcome.rejection().is_some_and(|it| !matches!(it, Rejection::AnswerRequired(_))) {
             return Ok(facts);
         }
-        let (answers, doubts) = self.collect_answers(document)?;
+        let (answers, mut doubts) = self.collect_answers(document)?;
+        facts.post_count_flags = self.collect_post_count_flags(&preview, &mut doubts);
         if let Some(counted_loads) = self.collect_receiver_answers(document)? {
             let loads = document.undecided_loads.iter().zip(&counted_loads).filter(|(_, is_counted)| **is_counted);
             for (UndecidedGoods { goods: (item, lot), count, .. }, _) in loads {
@@ -112,6 +114,34 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         Ok((answers.collect(), doubts))
     }
 
+    /// Returns [`Facts::post_count_flags`] for the entry of `preview`, and adds the open ones to `doubts`. A document that
+    /// precedes the last count changes no stock, but the count of its own date decides whose difference it explains.
+    fn collect_post_count_flags(
+        &self,
+        Preview { document, movements, .. }: &Preview,
+        doubts: &mut Vec<Doubt>,
+    ) -> Vec<bool> {
+        let date = document.timing.occurred_on.to_date().filter(|_| document.timing.target_sequence.is_none());
+        let (Some(date), executor) = (date, self.ledger.create_executor()) else { return Vec::new() };
+        let mut is_post_count = |Movement { item, lot, quantity, .. }: &Movement| {
+            executor.find_last_count(self.depot, *item, lot.as_ref()).filter(|count| date < count.dates.0)?;
+            let id = executor.find_incomplete_count(self.depot, *item, lot.as_ref(), date)?;
+            let is_counted = self.request.find_listed_answer(id).or(self.request.is_counted);
+            if is_counted.is_none() && doubts.iter().all(|doubt| doubt.id != id) {
+                let goods = describe_goods(self.ledger.catalog(), *item, lot.as_ref(), quantity.unsigned_abs());
+                doubts.push(Doubt {
+                    id,
+                    description: format!("{goods} (count {id} of {})", date.format_day_and_month()),
+                });
+            }
+            is_counted.map(|is_counted| !is_counted)
+        };
+        let reclassifications =
+            movements.iter().filter(|it| it.kind == MovementKind::CountAdjustment && !it.is_reversal);
+        let flags = Vec::from_iter(reclassifications.map(|movement| is_post_count(movement) == Some(true)));
+        if flags.contains(&true) { flags } else { Vec::new() }
+    }
+
     pub(super) fn describe_undecided_goods(&self, undecided: &UndecidedGoods) -> String {
         let UndecidedGoods { goods: (item, lot), quantity, count, .. } = undecided;
         let goods = describe_goods(self.ledger.catalog(), *item, lot.as_ref(), quantity.unsigned_abs());
@@ -119,7 +149,8 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
     }
 
     fn get_wording(&self, document: &Document) -> Wording<'static> {
-        let is_increase = document.undecided_goods.iter().any(|undecided| undecided.quantity > 0);
+        let is_increase =
+            document.undecided_goods.iter().any(|undecided| undecided.quantity > 0) || self.entry.is_arrival();
         // Such a count may have been taken before the target was booked, and has then kept the target's movements.
         let has_unknown_cut_off = document.timing.target_sequence.is_some()
             && document.undecided_goods.iter().any(|it| matches!(it.count.origin, CountOrigin::EarlierRules { .. }));

@@ -97,7 +97,8 @@ impl QueuePreview {
             occurred_on => occurred_on.and_then(OccurredOn::to_date),
         };
         shortages.retain(|(_, shortage)| first_date <= Some(shortage.booked_on));
-        let precedes_shortage = is_retry
+        // The height of a cut-off node also passes for a first try after the handovers, so an answer overrides it.
+        let precedes_shortage = is_retry && request.precedes_shortage != Some(false)
             || !shortages.is_empty()
                 && request.precedes_shortage.ok_or_else(|| create_shortage_question(ledger.catalog(), &shortages))?;
         let accepted_on = precedes_shortage.then(|| get_acceptance_date(ledger, history));

@@ -35,6 +35,7 @@ impl EntryRequest {
             accepted_on: None,
             earlier_move_count: self.earlier_move_count,
             chosen_parcels: Vec::new(),
+            post_count_flags: Vec::new(),
             supplier: trim_text(&self.supplier),
             reference: trim_text(&self.reference).filter(|_| self.kind == EntryKind::Receive),
             count: self

@@ -6,8 +6,8 @@ use super::Executor;
 use crate::{
     Date, ItemIndex, LotCode,
     state::{
-        CountHistory, CountLog, CountOrigin, CountRulesStart, CountedLotCount, DepotRecord, LastCount, LastCounts,
-        LotHistoryStart, Stock, UndoRecord,
+        CountHistory, CountLog, CountOrigin, CountRulesStart, CountedLotCount, DepotRecord, IncompleteCount,
+        IncompleteCounts, LastCount, LastCounts, LotHistoryStart, Stock, UndoRecord,
     },
 };
 
@@ -15,6 +15,8 @@ use crate::{
 const MAX_LAST_COUNTS: usize = 96;
 /// The same for all items of a depot. Beyond it, the count of a new lot replaces another of its item.
 const MAX_COUNTED_LOTS: usize = 4096;
+/// The length of [`IncompleteCounts`] beyond which it drops the oldest.
+const MAX_INCOMPLETE_COUNTS: usize = 32;
 
 impl LastCount {
     /// Returns the bound for counts up to `sequence` and `last_date`, whose cut-offs and dates are not known.
@@ -73,6 +75,34 @@ impl Executor<'_> {
             count.or(evicted_count.as_ref()).cloned()
         });
         count.or_else(|| self.find_count_of_earlier_rules(depot, item, lot))
+    }
+
+    /// Keeps the date of `count`, which has stated unbooked documents, beyond the next count of `item` and `lot`.
+    pub fn record_incomplete_count(&mut self, item: ItemIndex, lot: Option<&LotCode>, count: &LastCount) {
+        let IncompleteCounts(counts) = self.transaction.edit((self.depot, item));
+        let &LastCount { sequence, dates: (_, date), epoch, .. } = count;
+        counts.push(IncompleteCount { lot: lot.cloned(), sequence, date, epoch });
+        counts.drain(..counts.len().saturating_sub(MAX_INCOMPLETE_COUNTS));
+    }
+
+    pub fn delete_incomplete_count(&mut self, item: ItemIndex, sequence: u64) {
+        if let Some(IncompleteCounts(mut counts)) = self.transaction.get((self.depot, item)) {
+            counts.retain(|count| count.sequence != sequence);
+            self.transaction.put((self.depot, item), &IncompleteCounts(counts));
+        }
+    }
+
+    /// Returns the sequence number of `depot`'s last count of `item` and `lot` on `date` that has stated unbooked documents.
+    pub fn find_incomplete_count(
+        &self,
+        depot: NodeIndex,
+        item: ItemIndex,
+        lot: Option<&LotCode>,
+        date: Date,
+    ) -> Option<u64> {
+        let IncompleteCounts(counts) = self.transaction.get((depot, item))?;
+        let has_date = |count: &IncompleteCount| self.settings.correct_recorded_date(count.date, count.epoch) == date;
+        counts.iter().rfind(|count| count.lot.as_ref() == lot && has_date(count)).map(|count| count.sequence)
     }
 
     /// Records that the stock now rests on the last count of `item` and `lot` in more than that count's own difference.

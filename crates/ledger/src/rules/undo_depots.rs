@@ -20,8 +20,8 @@ struct Scope<'a> {
     since: Date,
 }
 
-/// By present card and item, what stays charged of the first date of a [`Scope`].
-type KeptQuantities = BTreeMap<(CardNumber, ItemIndex), u64>;
+/// By present card, item and start of the ration period, what stays charged of the first date of a [`Scope`].
+type KeptQuantities = BTreeMap<(CardNumber, ItemIndex, Option<Date>), u64>;
 
 /// The cards that a [`Scope`] concerns.
 #[derive(Default)]
@@ -113,12 +113,13 @@ impl Executor<'_> {
                 if self.is_usage_in_scope(scope, &usage) {
                     let old_household = household.clone();
                     let is_first_date = self.get_booking_date(&usage, usage.get_first_date()) <= scope.since;
-                    let kept_quantity = kept_quantities.get_mut(&(card, usage.item)).filter(|_| is_first_date);
+                    let date = self.settings.correct_date(&usage);
+                    let key = (card, usage.item, self.get_period(usage.item, date).map(|period| period.start));
+                    let kept_quantity = kept_quantities.get_mut(&key).filter(|_| is_first_date);
                     let quantity = kept_quantity.as_ref().map_or(0, |quantity| usage.quantity.min(**quantity));
                     kept_quantity.into_iter().for_each(|kept_quantity| *kept_quantity -= quantity);
                     household.usages[index].quantity = quantity;
                     is_changed |= quantity < usage.quantity;
-                    let date = self.settings.correct_date(&usage);
                     self.refund_overdraws([&old_household, &household], usage.item, date);
                     first_dates.entry(usage.item).and_modify(|it| *it = date.min(*it)).or_insert(date);
                 }
@@ -191,7 +192,8 @@ impl Executor<'_> {
         for basket in baskets {
             for (card, _) in basket.cards.iter().filter_map(|&card| self.find_former_holder(self.find_card_id(card)?)) {
                 for &(item, quantity) in &basket.lines {
-                    let sum = kept_quantities.entry((card, item)).or_default();
+                    let period_start = self.get_period(item, basket.issued_on).map(|period| period.start);
+                    let sum = kept_quantities.entry((card, item, period_start)).or_default();
                     *sum = sum.saturating_add(quantity);
                 }
             }

@@ -222,3 +222,16 @@ pub(crate) struct RetractedLots(pub Vec<LotCode>);
 /// The number of lots that rule version 5 has added to the [`LastCounts`] of the depot with this identifier.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CountedLotCount(pub usize);
+
+/// From rule version 5, the latest standing counts of one depot and item that have stated unbooked documents, oldest first.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct IncompleteCounts(pub Vec<IncompleteCount>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct IncompleteCount {
+    pub lot: Option<LotCode>,
+    pub sequence: u64,
+    /// The last date on which it may have been taken, and the number of date corrections before it.
+    pub date: Date,
+    pub epoch: u32,
+}

@@ -134,4 +134,5 @@ define_tables! {
     AwaitedHorizon: ItemIndex,
     ExpiredMove: CardNumber,
     LivenessCheck: (),
+    IncompleteCounts: (NodeIndex, ItemIndex),
 }

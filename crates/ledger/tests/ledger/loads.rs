@@ -243,17 +243,22 @@ fn departed_receiver_loses_only_the_lines_that_it_has_counted_under_rule_version
 
 #[test]
 fn sender_changes_no_stock_of_a_receiver_that_has_resumed_or_was_moved() {
-    let mut valley = create_valley_with_rules(4);
-    valley.apply_request(0, create_open_count(100_500));
-    valley.fixture.suspend_depots(&[0]).unwrap();
-    valley.queue_request(1, valley.add_answer(1, create_reverse(0), "counted_by_receiver", 0));
-    let mut moved_valley = valley.clone();
-    valley.resume_depot(0);
-    assert_eq!((valley.commit_last_entry(1), valley.get_rice(0)), ("answer_required", 100_500));
+    for is_upgraded in [false, true] {
+        let mut valley = create_valley_with_rules(4);
+        valley.apply_request(0, create_open_count(100_500));
+        valley.fixture.suspend_depots(&[0]).unwrap();
+        valley.queue_request(1, valley.add_answer(1, create_reverse(0), "counted_by_receiver", 0));
+        if is_upgraded {
+            valley.fixture.announce_latest_rules();
+        }
+        let mut moved_valley = valley.clone();
+        valley.resume_depot(0);
+        assert_eq!((valley.commit_last_entry(1), valley.get_rice(0)), ("answer_required", 100_500));
 
-    moved_valley.move_stock(0, 2, Value::Null).unwrap();
-    assert_eq!(moved_valley.commit_last_entry(1), "load_moved");
-    assert_eq!([0, 1, 2].map(|depot| moved_valley.get_rice(depot)), [0, 99_500, 200_500]);
+        moved_valley.move_stock(0, 2, Value::Null).unwrap();
+        assert_eq!(moved_valley.commit_last_entry(1), "load_moved");
+        assert_eq!([0, 1, 2].map(|depot| moved_valley.get_rice(depot)), [0, 99_500, 200_500]);
+    }
 }
 
 #[test]

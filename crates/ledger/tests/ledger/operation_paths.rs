@@ -474,8 +474,9 @@ fn undoing_by_entry_number_reaches_beyond_2000_entries() {
     let [operation, _] = list_undoings(&fixture, first_sequence);
     assert!(fixture.submit_operation(operation).unwrap_err().ends_with("propose it again"));
     let rice = fixture.ledger.catalog().find_item("rice").unwrap();
+    let issued_on = fixture.ledger.date();
     let create_basket =
-        |(card, quantity)| KeptBasket { lines: vec![(rice, quantity)], cards: vec![Card::Number(card)] };
+        |(card, quantity)| KeptBasket { issued_on, lines: vec![(rice, quantity)], cards: vec![Card::Number(card)] };
     let baskets = [(1, 100), (3, 30)].map(create_basket).into();
     let kept_collections = Some(KeptCollections { date: fixture.ledger.date(), baskets });
     fixture.submit_operation(Operation::UndoEntries { depot: 1, first_sequence, kept_collections }).unwrap();
@@ -483,6 +484,25 @@ fn undoing_by_entry_number_reaches_beyond_2000_entries() {
     for (card, is_served) in [(2, false), (22, true), (222, false), (9, true), (8, false)] {
         assert_eq!(fixture.submit_request(0, create_issue(card, 1)).outcomes[0].is_applied(), is_served, "card {card}");
     }
+}
+
+#[test]
+fn late_issue_of_a_long_theft_does_not_displace_an_honest_issue_of_another_period() {
+    let mut fixture = create_used_ledger();
+    let earlier_date = fixture.ledger.date();
+    fixture.advance_days(30);
+    let date = fixture.ledger.date();
+    let honest_sequence = fixture.assert_applied(1, create_issue(9, 30));
+    let late_issue =
+        json!({"kind": "late_issue", "item": "rice", "quantity": 30, "household": 9, "issued_on": earlier_date});
+    let first_sequence = fixture.assert_applied(1, late_issue);
+    fixture.assert_applied(1, create_reverse(honest_sequence));
+    play_theft(&mut fixture, 3000);
+    let lines = vec![(fixture.ledger.catalog().find_item("rice").unwrap(), 30)];
+    let baskets = vec![KeptBasket { issued_on: date, lines, cards: vec![Card::Number(9)] }];
+    let kept_collections = Some(KeptCollections { date, baskets });
+    fixture.submit_operation(Operation::UndoEntries { depot: 1, first_sequence, kept_collections }).unwrap();
+    assert_eq!(fixture.get_rice_allowance(9).remaining, 120);
 }
 
 #[test]

@@ -73,6 +73,9 @@ pub struct Answers {
     /// Whether the deliveries in question were here when offline handovers exceeded the booked stock
     #[arg(long, value_name = "true|false")]
     pub precedes_shortage: Option<bool>,
+    /// The deliveries on these lines were here by then, whatever --precedes-shortage says
+    #[arg(long, value_name = "LINE,...", value_delimiter = ',')]
+    pub shortage_lines: Vec<u64>,
     /// The answer to the question for today's date, as that question prints it
     #[arg(long, value_name = "TEXT")]
     pub current_date: Option<String>,

@@ -75,8 +75,10 @@ impl History {
         };
         for RegisterEntry { time, authorization, .. } in &entries {
             let proposals = authorization.iter().flat_map(Authorization::iter_standing_proposals);
-            undoings.extend(proposals.filter(is_undoing).map(|proposal| (*time, proposal.clone())));
+            let get_time = |proposal: &Proposal| register.find_undoing_time(proposal.nonce).unwrap_or(*time);
+            undoings.extend(proposals.filter(is_undoing).map(|proposal| (get_time(proposal), proposal.clone())));
         }
+        undoings.sort_by_key(|(time, _)| *time);
         let moves = HouseholdMoves::read(scanner, &register.list_moves(), &dates)?;
         Ok(Self { register, moves, proposals, undoings, dates })
     }

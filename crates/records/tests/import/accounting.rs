@@ -485,3 +485,24 @@ fn a_receipt_from_a_supplier_named_total_is_not_skipped_as_a_sum() {
     assert_refused(format!("{rows}Total,receive,diesel,400\n"), 4, "labelled as a total");
     assert_eq!(format_entries(format!("{rows}Total,,diesel,400\n"), &create_catalog_options()).len(), 2);
 }
+
+#[test]
+fn only_the_named_deliveries_take_a_shortage_back() {
+    let mut node = Node::new();
+    node.apply_operation(json!({"register_households": [{"card": 1, "size": 1, "home_depot": 0}]}));
+    node.apply_operation(json!({"update": {"set_offline_counter": {"is_enabled": true}}}));
+    for (number, item) in ["diesel", "kerosene"].into_iter().enumerate() {
+        node.type_entry(json!({"kind": "write_off", "item": item, "quantity": 20_000}));
+        node.type_entry(json!({
+            "kind": "issue", "item": item, "quantity": 10, "household": 1, "occurred_on": node.get_date(),
+            "is_offline": true, "offline_tag": format!("3-{number}"),
+        }));
+    }
+    let file = "date,kind,item,qty\n2027-02-10,receive,diesel,50\n2027-02-10,receive,kerosene,70\n";
+    node.assert_asked(file, "", "shortage", "--shortage-lines");
+    for (answer, expected_stocks) in [("true", [40, 60]), ("false", [50, 70]), ("false --shortage-lines 3", [50, 60])] {
+        let mut node = node.clone();
+        node.import_file(file, &format!("--precedes-shortage {answer}")).unwrap();
+        assert_eq!(["diesel", "kerosene"].map(|item| node.get_change(item) + 20_000), expected_stocks);
+    }
+}

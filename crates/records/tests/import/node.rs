@@ -167,9 +167,13 @@ impl Node {
 
     /// Officers allow registration through depot 1.
     pub fn enable_registration(&mut self) {
+        self.apply_operation(serde_json::json!({"update": {"set_registration": {"is_enabled": true}}}));
+    }
+
+    /// Commits the officers' `operation` through depot 1.
+    pub fn apply_operation(&mut self, operation: Value) {
         let (view, chain_id) = (self.state.ledger.get_admin_view(), self.state.ledger.chain_id());
-        let operation =
-            serde_json::from_value(serde_json::json!({"update": {"set_registration": {"is_enabled": true}}}));
+        let operation = serde_json::from_value(operation);
         let proposal =
             slotledger_ledger::Proposal { nonce: view.next_nonce, effective_height: 0, operation: operation.unwrap() };
         let key = SecretKey::from_seed(&[4; 32]);

@@ -259,6 +259,24 @@ fn create_world_with_lost_delivery() -> (World, u64) {
     (world, first_tried_height)
 }
 
+/// Returns whether depot 0 accepts a delivery of `quantity` that was first tried at `height`.
+fn submit_delivery(world: &mut World, quantity: u64, height: u64, precedes_shortage: Option<bool>) -> bool {
+    let mut request = create_receipt(quantity);
+    request["precedes_shortage"] = json!(precedes_shortage);
+    let draft = Draft::new(serde_json::from_value(request).unwrap(), "amina".into(), Role::Clerk);
+    let (attempt, clock) = (Attempt::new(quantity.to_string(), Some(height), draft), world.get_clock());
+    world.depots[0].submit_attempt(&attempt, clock).is_ok()
+}
+
+#[test]
+fn retried_delivery_that_denies_preceding_the_shortage_takes_nothing_back() {
+    let (mut world, first_tried_height) = create_world_with_lost_delivery();
+    world.drain_queues();
+    assert!(submit_delivery(&mut world, 70, first_tried_height, Some(false)));
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), 70);
+}
+
 #[test]
 fn pending_delivery_that_is_retried_after_its_handovers_gives_the_physical_stock() {
     for is_handover_committed in [false, true] {
@@ -272,11 +290,9 @@ fn pending_delivery_that_is_retried_after_its_handovers_gives_the_physical_stock
             if is_handover_committed {
                 world.drain_queues();
             }
-            let mut request = create_receipt(quantity);
-            request["precedes_shortage"] = json!((quantity != 500).then_some(false));
-            let draft = Draft::new(serde_json::from_value(request).unwrap(), "amina".into(), Role::Clerk);
-            let (attempt, clock) = (Attempt::new(quantity.to_string(), Some(height), draft), world.get_clock());
-            world.depots[0].submit_attempt(&attempt, clock).unwrap();
+            let mut is_accepted = |answer| submit_delivery(&mut world, quantity, height, answer);
+            assert_eq!(is_accepted(None), quantity == 500, "only the retry needs no answer");
+            assert!(quantity == 500 || is_accepted(Some(false)));
             if is_handover_committed || quantity == 500 {
                 world.drain_queues();
                 assert_eq!(world.get_ledger().get_stock(0, 0), stock);

@@ -79,22 +79,26 @@ fn group_issues<'a>(
     date: Date,
     movements: impl Iterator<Item = &'a FeedMovement>,
 ) -> anyhow::Result<KeptCollections> {
-    let (catalog, mut issues) = (client.get_catalog()?, BTreeMap::<u64, (Card, BTreeMap<ItemIndex, u64>)>::new());
-    for FeedMovement { sequence, household, target_sequence, movement, .. } in movements {
+    let (catalog, mut issues) = (client.get_catalog()?, BTreeMap::<u64, (Card, Date, BTreeMap<ItemIndex, u64>)>::new());
+    for FeedMovement { sequence, household, target_sequence, occurred_on, movement, .. } in movements {
         if let Some(target_sequence) = target_sequence {
             issues.remove(target_sequence);
         } else if let (Some(card), MovementKind::Issue | MovementKind::LateIssue) = (household, movement.kind) {
             let item = catalog.find_item(&movement.item).context("the feed has an item that is not in the catalog")?;
-            let (_, quantities) = issues.entry(*sequence).or_insert((*card, BTreeMap::new()));
+            let issued_on = occurred_on.map_or(date, |issued_on| issued_on.min(date));
+            let (_, _, quantities) = issues.entry(*sequence).or_insert((*card, issued_on, BTreeMap::new()));
             *quantities.entry(item).or_default() += movement.quantity.unsigned_abs();
         }
     }
     let mut baskets = BTreeMap::<_, Vec<_>>::new();
-    for (card, quantities) in issues.into_values() {
-        baskets.entry(Vec::from_iter(quantities)).or_default().push(card);
+    for (card, issued_on, quantities) in issues.into_values() {
+        baskets.entry((issued_on, Vec::from_iter(quantities))).or_default().push(card);
     }
     Ok(KeptCollections {
         date,
-        baskets: baskets.into_iter().map(|(lines, cards)| KeptBasket { lines, cards }).collect(),
+        baskets: baskets
+            .into_iter()
+            .map(|((issued_on, lines), cards)| KeptBasket { issued_on, lines, cards })
+            .collect(),
     })
 }

@@ -20,6 +20,8 @@ const MAX_NAMED_ENTRY_COUNT: usize = 10;
 const ORDER_TEXT: &str = "Did the last count include the goods of these rows? If it included only some, answer no, and name \
                           those with --counted-lines LINE,LINE. If only some counts included a row, answer no, and name each \
                           such count with --counted-by LINE=NUMBER.";
+const SHORTAGE_TEXT: &str = "These deliveries may have supplied offline handovers. If only some have, answer no, and name \
+                             those with --shortage-lines LINE,LINE.";
 
 /// What the node would do with an entry after the earlier ones of its series.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -175,7 +177,10 @@ fn add_answer(request: &mut EntryRequest, question: &Question, step: &Step, answ
     let (field, answer) = match (question.code.as_str(), step.line) {
         ("counted_entries", _) => (&mut request.is_counted, get_default_side(&answers.counted_at)),
         ("counted_by_receiver", _) => (&mut request.is_counted_by_receiver, answers.is_counted_by_receiver),
-        ("shortage", _) => (&mut request.precedes_shortage, answers.precedes_shortage),
+        ("shortage", line) => {
+            let is_listed = line.is_some_and(|line| answers.shortage_lines.contains(&line));
+            (&mut request.precedes_shortage, is_listed.then_some(true).or(answers.precedes_shortage))
+        }
         // The user has said that the entry is wrong, so the count found the stock without it.
         ("counted_reversal", None) => (&mut request.is_counted, Some(true)),
         ("counted_goods" | "counted_reversal" | "counted_load", _) => {
@@ -204,7 +209,7 @@ fn merge_questions(questions: &[(&Step, Question)]) -> Option<Question> {
         "counted_by_receiver" => {
             Some(("is_counted_by_receiver", "A count may include a load that goes back to its sender:"))
         }
-        "shortage" => Some(("precedes_shortage", "These deliveries may have supplied offline handovers:")),
+        "shortage" => Some(("precedes_shortage", SHORTAGE_TEXT)),
         "newer_count" => Some(("is_newer_count", "These goods have another count:")),
         _ => None,
     };

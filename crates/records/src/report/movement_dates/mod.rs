@@ -63,11 +63,17 @@ struct Target {
     has_stated_date: bool,
     /// The goods that an earlier count had already reflected.
     reclassified_goods: Vec<(ItemIndex, Option<LotCode>)>,
+    /// For each of those, whether they moved after the counts of their date.
+    post_count_flags: Vec<bool>,
 }
 
 impl Target {
     fn is_reclassified(&self, movement: &Movement) -> bool {
-        self.reclassified_goods.iter().any(|(item, lot)| (*item, lot) == (movement.item, &movement.lot))
+        self.find_reclassification_index(movement).is_some()
+    }
+
+    fn find_reclassification_index(&self, movement: &Movement) -> Option<usize> {
+        self.reclassified_goods.iter().position(|(item, lot)| (*item, lot) == (movement.item, &movement.lot))
     }
 }
 
@@ -124,13 +130,8 @@ impl MovementDates {
             counts: FxHashMap::default(),
             bounds: FxHashMap::default(),
         };
-        dates.targets = scanner.find_entries(dependents.iter().filter_map(|it| it.1), |entry| Target {
-            time: dates.get_stated_time(entry),
-            has_stated_date: entry.get_stated_date().is_some(),
-            reclassified_goods: (entry.movements.iter().filter(|it| is_reclassification(entry, it)))
-                .map(|it| (it.item, it.lot.clone()))
-                .collect(),
-        })?;
+        dates.targets =
+            scanner.find_entries(dependents.iter().filter_map(|it| it.1), |entry| dates.create_target(entry))?;
         let items = FxHashSet::from_iter(dependents.iter().map(|it| it.0));
         if !items.is_empty() {
             dates.read_counts(scanner, segment_indexes.end, &items)?;
@@ -139,6 +140,17 @@ impl MovementDates {
         dates.add_bounds(list_count_bounds(scanner, &dates, segment_indexes.clone(), &is_relevant)?);
         dates.add_bounds(list_arrival_bounds(scanner, &dates, segment_indexes, &is_relevant)?);
         Ok(dates)
+    }
+
+    fn create_target(&self, entry: &CommittedEntry) -> Target {
+        Target {
+            time: self.get_stated_time(entry),
+            has_stated_date: entry.get_stated_date().is_some(),
+            reclassified_goods: (entry.movements.iter().filter(|it| is_reclassification(entry, it)))
+                .map(|it| (it.item, it.lot.clone()))
+                .collect(),
+            post_count_flags: entry.to_encoded().get_post_count_flags(),
+        }
     }
 
     fn add_bounds(&mut self, bounds: Vec<(MovementKey, MovementTime)>) {
@@ -264,9 +276,20 @@ impl MovementDates {
         let counts = || self.iter_counts(entry, movement);
         let date = self.find_bound(entry, movement).map(|bound| bound.date).or(self.find_stated_date(entry));
         // Of the counts of that date, one that found every document booked precedes a document that was booked after it.
+        let may_include = |count: &Count, document: &Target| {
+            let index = document.find_reclassification_index(movement);
+            !count.denies_unbooked_documents
+                && index.and_then(|index| document.post_count_flags.get(index)) != Some(&true)
+        };
         let may_follow = |count: &Count| match self.find_target(entry) {
-            Some(target) => target.time.entry_time < count.time.entry_time || target.is_reclassified(movement),
-            None => !count.denies_unbooked_documents,
+            Some(target) if target.time.entry_time < count.time.entry_time => true,
+            // A reversal corrects the count that its target has corrected, which by default was then the last.
+            Some(target) => {
+                let last_count = counts().rfind(|count| count.time.entry_time < target.time.entry_time);
+                target.is_reclassified(movement)
+                    && (may_include(count, target) || last_count.is_some_and(|it| it.sequence == count.sequence))
+            }
+            None => may_include(count, &self.create_target(entry)),
         };
         let next_count = match self.find_reversed_count(entry, movement) {
             Some(reversed_count) => counts().find(|count| count.sequence > reversed_count.sequence),
