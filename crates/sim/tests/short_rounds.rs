@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use slotledger_consensus::election::lottery::LOTTERY_SLOTS;
 use slotledger_consensus::schedule::{Duty, Schedule};
-use slotledger_consensus::timing::SLOT_US;
+use slotledger_consensus::timing::{LEAD_US, SLOT_US};
 use slotledger_scenario::*;
 
 const NODE_COUNT: NodeIndex = 64;
@@ -40,16 +40,19 @@ fn leader_reserves_contention_windows_for_the_entries_that_have_missed_their_rep
 }
 
 #[test]
-fn follower_that_misses_the_parity_of_a_small_block_gets_parity_instead_of_the_proposal() {
-    let scenario = create_load(NODE_COUNT, 50.0, 200);
-    let mut observer = PlanObserver::new(&scenario, 55..200);
-    let is_repaired_by_parity = |_: &usize| {
-        observer.drop_parity(has_parity, |leader| (leader + 1) % NODE_COUNT);
-        let [_, collection] = [(); 2].map(|()| observer.wait_for_plan());
-        count_windows(&collection, |duty| duty == Duty::ParityRepair) > 0
-    };
-    // The owners' parity is often enough.
-    assert!((0..3 * SAMPLE_COUNT).find(is_repaired_by_parity).is_some());
+fn follower_that_misses_the_chunks_of_a_small_block_gets_parity_instead_of_the_proposal() {
+    let scenario = create_load(NODE_COUNT, 50.0, 80);
+    let mut observer = PlanObserver::new(&scenario, 55..80);
+    let schedule = repeat_with(|| observer.wait_for_plan()).find(has_parity).unwrap();
+    let node = (schedule.plan.leader + 1) % NODE_COUNT;
+    // The observer is one lead time ahead of the plan.
+    let chunks_start = schedule.windows.iter().find(|window| matches!(window.duty, Duty::Chunk(_))).unwrap().start;
+    observer.advance_time(chunks_start - schedule.start + LEAD_US);
+    observer.simulation.set_deaf(node, true);
+    observer.advance_time(schedule.end - chunks_start - LEAD_US - 2 * PlanObserver::STEP_US);
+    observer.simulation.set_deaf(node, false);
+    let [_, collection] = [(); 2].map(|()| observer.wait_for_plan());
+    assert!(count_windows(&collection, |duty| duty == Duty::ParityRepair) > 0, "{:?}", collection.plan);
     let [_, collection] = [(); 2].map(|()| observer.wait_for_plan());
     assert_eq!(count_windows(&collection, |duty| matches!(duty, Duty::Serve(..))), 0, "the node has not caught up");
 }

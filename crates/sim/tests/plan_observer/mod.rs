@@ -16,7 +16,7 @@ pub struct PlanObserver<'a> {
 }
 
 impl<'a> PlanObserver<'a> {
-    const STEP_US: i64 = 5_000;
+    pub const STEP_US: i64 = 5_000;
 
     /// Plays `scenario` until the start of `period_s`. The observer panics at its end.
     pub fn new(scenario: &'a Scenario, period_s: Range<i64>) -> Self {
@@ -27,7 +27,7 @@ impl<'a> PlanObserver<'a> {
         observer
     }
 
-    fn advance_time(&mut self, duration_us: i64) {
+    pub fn advance_time(&mut self, duration_us: i64) {
         self.time_us += duration_us;
         assert!(self.time_us < self.end_us, "the period has ended without the expected plan");
         self.simulation.run_until(self.time_us);
@@ -56,7 +56,9 @@ impl<'a> PlanObserver<'a> {
         let node = select_node(schedule.plan.leader);
         self.advance_time(parity_start - schedule.start);
         self.simulation.set_deaf(node, true);
-        self.advance_time(schedule.end - parity_start - 4 * Self::STEP_US);
+        // A small block has so few frames that the last 50 ms would hold enough.
+        let margin_us = if count_windows(&schedule, |duty| duty == Duty::Parity) > 20 { 4 * Self::STEP_US } else { 0 };
+        self.advance_time(schedule.end - parity_start - margin_us);
         self.simulation.set_deaf(node, false);
         node
     }
