@@ -25,7 +25,8 @@ pub struct StatedShare {
 }
 
 impl StatedShare {
-    /// Follows the `share` in a plan of `leader`. It at most doubles per round, so that refused entries do not all return at once.
+    /// Follows the `share` in a plan of `leader`. Under large blocks the leader has sized it for the refused entries.
+    /// Otherwise it at most doubles per round, so that those do not all return at once.
     pub fn record_plan(&mut self, leader: NodeIndex, share: Option<SizeClass>, has_proposal: bool) {
         // The last leader may have lied. The new one's first grants come with its own share.
         if share.is_some() && self.leader.replace(leader) != Some(leader) || has_proposal && self.leader != Some(leader)
@@ -38,7 +39,8 @@ impl StatedShare {
         let is_growing = has_proposal && (has_block || !self.is_saturated);
         let grown_size =
             self.size.map(|size| SizeClass::round_up(size.to_bytes().max(MIN_GROWTH_BYTES) << u8::from(is_growing)));
-        self.size = grown_size.filter(|&size| size < SizeClass::MAX).into_iter().chain(share).min();
+        let max_size = grown_size.filter(|&size| size < SizeClass::MAX && !(self.is_saturated && share.is_some()));
+        self.size = max_size.into_iter().chain(share).min();
         self.is_limited &= self.size.is_some();
         self.is_saturated &= self.size.is_some();
     }
@@ -95,12 +97,14 @@ mod tests {
     }
 
     #[test]
-    fn confirmed_share_doubles_only_with_a_new_block() {
+    fn confirmed_share_that_no_plan_states_doubles_only_with_a_new_block() {
         let mut share = create_share(101, 4);
         let sizes = [(); 2].map(|()| {
             share.record_plan(1, None, true);
             share.get_confirmed_size().map(SizeClass::to_bytes)
         });
         assert_eq!(sizes, [Some(206); 2]);
+        share.record_plan(1, Some(SizeClass::MAX_FINITE), false);
+        assert_eq!(share.get_confirmed_size(), Some(SizeClass::MAX_FINITE), "a stated share holds at once");
     }
 }
