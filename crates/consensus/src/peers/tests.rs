@@ -296,3 +296,20 @@ fn parity_pauses_after_three_reports_of_wrong_parity_and_never_after_deficits() 
         );
     }
 }
+
+#[test]
+fn busy_voters_delay_the_next_votes_only_on_a_large_block_and_keep_their_reputation() {
+    for (row_bytes, busy_count, expected_us, expected_miss_count) in
+        [(8000, 10, 200_000, 0), (8000, 49, 400_000, 0), (8000, 2, 0, 0), (400, 10, 0, 1)]
+    {
+        let (mut peers, members) = (Peers::new(GridTime(0)), NodeSet::full(150));
+        peers.start_round(START, members);
+        peers.record_block(&Rows { depots: NodeSet::full(1), batches: vec![vec![1; row_bytes]] }, 1, START);
+        let report = Report { progress: Progress::Busy, ..Report::default() };
+        (0..busy_count).for_each(|node| peers.record_report(node, report, 0, START + 1, true));
+        peers.record_poll(members, members.difference(&NodeSet::full(busy_count.into())), members, START.slot());
+        peers.start_round(START + 2, members);
+        let actual = (peers.rounds().estimate_busy_us(8000), peers[0].reputation.miss_count());
+        assert_eq!(actual, (expected_us, expected_miss_count), "{busy_count} nodes, {row_bytes} bytes");
+    }
+}
