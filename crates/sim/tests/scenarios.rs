@@ -15,7 +15,7 @@ const PARALLEL_SEED_COUNT: usize = 3;
 
 /// The templates of which some seeds miss the deadline. Each has a test of the deadline, and two limits on its median run:
 /// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
-const LATE_LIMITS: [(&str, f64, f64); 15] = [
+const LATE_LIMITS: [(&str, f64, f64); 18] = [
     ("babble_aimed", 2.0, 70.0),
     ("babble_periodic", 10.0, 180.0),
     ("common_loss", 0.0, DEADLINE_S),
@@ -25,11 +25,14 @@ const LATE_LIMITS: [(&str, f64, f64); 15] = [
     ("eclipse", 10.0, 120.0),
     ("equivocate", 12.0, 120.0),
     ("garbage", 2.0, 80.0),
+    ("garbage_in_valley", 2.0, 70.0),
     ("mass_crash_valley_common", 4.0, 80.0),
+    ("mass_crash_with_leader", 0.2, 50.0),
     ("mixed", 2.0, 80.0),
     ("proposer_hunt", 20.0, 180.0),
     ("random", 1.0, 70.0),
     ("ridge", 1.0, 80.0),
+    ("two_side_valleys", 1.0, 70.0),
     ("withhold", 0.0, DEADLINE_S),
 ];
 /// The median is that of this many seeds.
@@ -139,6 +142,18 @@ fn equivocate_meets_the_deadline() {
 #[should_panic(expected = "known bug: late entries in a valley under common loss with 49 nodes down")]
 fn mass_crash_valley_common_meets_the_deadline() {
     check_deadline("mass_crash_valley_common", 1..=16, "late entries in a valley under common loss with 49 nodes down");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries after the leader's crash in a valley")]
+fn mass_crash_with_leader_meets_the_deadline() {
+    check_deadline("mass_crash_with_leader", 1..=40, "late entries after the leader's crash in a valley");
+}
+
+#[test]
+#[should_panic(expected = "known bug: late entries under garbage in a valley")]
+fn garbage_in_valley_meets_the_deadline() {
+    check_deadline("garbage_in_valley", 1..=20, "late entries under garbage in a valley");
 }
 
 #[test]
@@ -449,11 +464,13 @@ define_tests! {
     equivocate,
     fork_attempt,
     garbage,
+    garbage_in_valley,
     hostile_proposer,
     hot_depot,
     mass_crash_common,
     mass_crash_valley,
     mass_crash_valley_common,
+    mass_crash_with_leader,
     mixed,
     overload,
     partition,
@@ -475,6 +492,7 @@ define_tests! {
     spam_in_valley,
     sudden_crash,
     time_lie,
+    two_side_valleys,
     valley,
     valley_blackout,
     valley_common_loss,
