@@ -115,12 +115,14 @@ fn crashed_and_wiped_nodes_catch_up_in_time() {
 #[test]
 #[should_panic(expected = "known bug: many laggards catch up late behind large blocks")]
 fn crashed_and_wiped_nodes_catch_up_in_time_behind_large_blocks() {
-    for seed in 1..=6 {
-        let excess_s =
-            measure_catch_up_excess_s(55.0, TrafficShape { max_visit_rows: 2, ..TrafficShape::COUNTER }, seed);
-        assert!(excess_s <= 240.0, "seed {seed}: {excess_s} s");
-        assert!(excess_s <= 30.0, "known bug: many laggards catch up late behind large blocks: {excess_s} s");
-    }
+    let shape = TrafficShape { max_visit_rows: 2, ..TrafficShape::COUNTER };
+    let excesses_s = std::thread::scope(|scope| {
+        let threads = [1, 2, 3, 4, 5, 6].map(|seed| scope.spawn(move || measure_catch_up_excess_s(55.0, shape, seed)));
+        threads.map(|thread| thread.join().unwrap())
+    });
+    let max_excess_s = excesses_s.into_iter().fold(0.0, f64::max);
+    assert!(max_excess_s <= 240.0, "{excesses_s:?} s");
+    assert!(max_excess_s <= 30.0, "known bug: many laggards catch up late behind large blocks: {excesses_s:?} s");
 }
 
 /// Its clerks must learn at once that their entries would not commit in time.

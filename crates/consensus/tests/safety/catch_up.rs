@@ -98,6 +98,15 @@ fn a_failed_segment_gets_a_few_more_symbols_and_then_all() {
 }
 
 #[test]
+fn a_laggard_that_has_advanced_gets_more_blocks_in_a_round() {
+    let mut script = create_history();
+    let count_blocks = |segments: &[(Range<u64>, u16)]| segments.iter().map(|(it, _)| it.end - it.start).sum::<u64>();
+    let first = wait_for_segments(&mut script, 1);
+    let second = wait_for_segments(&mut script, first.last().unwrap().0.end);
+    assert!(2 * count_blocks(&second) > 3 * count_blocks(&first), "{first:?}, {second:?}");
+}
+
+#[test]
 fn a_large_block_is_served_in_slices_after_the_certificate_of_the_tip() {
     let mut script = create_large_history();
     let segments = wait_for_segments(&mut script, 2);
