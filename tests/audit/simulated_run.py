@@ -117,7 +117,7 @@ def write_scenario(directory: Path, seed: int) -> None:
 
 
 def list_waits_s(directory: Path) -> list[float]:
-    """Return the sorted waits of the accepted entries whose depots are honest, and have no fault before the deadline."""
+    """Return the sorted waits of the entries whose depots are honest, and have no fault before the deadline."""
     waits_s = []
     with open(directory / "workload.csv") as workload, open(directory / "record/entries.csv") as entries:
         for row, entry in zip(csv.DictReader(workload), csv.DictReader(entries), strict=True):
