@@ -1,14 +1,17 @@
 //! Valid batches that no client submitted.
 
 use rand::Rng;
-use slotledger_consensus::batch::{Envelope, PAIR_KEY_DOMAIN, PairKey};
+use slotledger_consensus::batch::{Envelope, MAC_BYTES, MAX_CHUNK_BYTES, PAIR_KEY_DOMAIN, PairKey};
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::statement::{BatchScope, get_batch_message};
 use slotledger_consensus::wire::{
     Frame, HashPrefix, Report, SizeClass, UNSCHEDULED_BATCH_HEADER_BYTES, UnscheduledBatch,
 };
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Batch, Date, EncodedEntry, Entry, Ledger, Line, Receive, Reverse, Transfer};
+use slotledger_ledger::{
+    Batch, Beneficiary, Date, EncodedEntry, Entry, EntryRequest, Issue, Ledger, Line, MAX_CARD_NUMBER, MAX_QUANTITY,
+    OfflineTag, Receive, Reverse, Transfer,
+};
 use slotledger_row_codec::{MAX_ENTRIES_PER_BYTE, RowModel};
 
 use crate::context::Context;
@@ -23,6 +26,22 @@ pub fn create_receipt(quantity: u64) -> EncodedEntry {
 /// Returns enough receipts to fill `row_bytes`. No row model can compress their quantities.
 pub fn create_random_receipts(row_bytes: usize, rng: &mut impl Rng) -> Vec<EncodedEntry> {
     (0..row_bytes.div_ceil(2)).map(|_| create_receipt(rng.random_range(1..1 << 17))).collect()
+}
+
+/// Returns enough issues with offline tags to fill `row_bytes`. Each exceeds the stock, so the checker of a run expects its
+/// rejection whether or not the offline counter is enabled.
+pub fn create_offline_issues(ledger: &Ledger, row_bytes: usize, rng: &mut impl Rng) -> Vec<EncodedEntry> {
+    // In a small grant, a large card would leave no room for the tag.
+    let max_card = if row_bytes < 40 { 1 } else { MAX_CARD_NUMBER };
+    let create_entry = |number| {
+        let lines = vec![Line { item: 0, quantity: MAX_QUANTITY, lot: None }];
+        let issue = Entry::Issue(Issue { beneficiary: Beneficiary::Household(rng.random_range(0..=max_card)), lines });
+        let request = ledger.describe_entry(&issue.encode().expect("all fields are within the ledger's ranges"));
+        let offline_tag = Some(OfflineTag { base_height: ledger.height() as u32, number, withdrawal: None });
+        let request = EntryRequest { offline_tag, occurred_on: ledger.date().to_string().parse().ok(), ..request };
+        ledger.resolve_request(&request).expect("the first item can be issued without a lot")
+    };
+    (0..row_bytes.div_ceil(4) as u16).map(create_entry).collect()
 }
 
 /// Returns enough entries of `depot` after `parent` to fill `row_bytes`: the receipts of as many lots as it may hold, and
@@ -132,5 +151,28 @@ impl BatchSource {
             .get(range.start..range.end.min(bytes.len()))
             .filter(|data| !data.is_empty())
             .map(|data| Frame::Chunk(data.to_vec()))
+    }
+
+    /// Returns the second chunk of a grant whose unsigned batch has fit into the first. Both together are another valid
+    /// batch with the same MAC.
+    pub fn build_colliding_chunk(&self, context: &Context, turn: &Turn) -> Option<Frame> {
+        const MAX_ATTEMPT_COUNT: u32 = 1 << 18;
+        let Some(Duty::Chunk(chunk_index)) = turn.duty else { return None };
+        let range = &context.node.schedule()?.chunks[usize::from(chunk_index)].range;
+        let (((_, parent, _, is_signed), sealed), (_, pair_key)) =
+            (self.sealed_batch.as_ref()?, self.pair_key.as_ref()?);
+        if range.start != MAX_CHUNK_BYTES || *is_signed {
+            return None;
+        }
+        let view = context.node.chain().view();
+        let parent = view.find_ledger(parent)?;
+        let (model, first_sequence) = (view.get_model(parent.height() + 1)?, parent.get_next_sequence(context.index));
+        let is_valid = |suffix: &[u8; 4]| {
+            let bytes = [&sealed[..], suffix].concat();
+            Envelope::open(&bytes, false, pair_key, first_sequence).is_some()
+                && model.decode(&bytes[MAC_BYTES..]).is_ok_and(|entries| !entries.is_empty())
+        };
+        let suffix = (0..MAX_ATTEMPT_COUNT).map(u32::to_le_bytes).find(is_valid);
+        Some(Frame::Chunk(suffix?.to_vec()))
     }
 }

@@ -158,7 +158,6 @@ define_tests! {
     survives_flood: Flood,
     survives_conceal: Conceal,
     survives_split: Split,
-    survives_split_bids: SplitBids,
     survives_fill_contention: FillContention,
     survives_false_inline: FalseInline,
     survives_false_parity: FalseParity,
@@ -207,6 +206,15 @@ define_tests! {
     survives_stage_censorship: StageCensorship,
     survives_serve_unscheduled: ServeUnscheduled,
     survives_false_challenges: FalseChallenges,
+    survives_split_bids: SplitBids,
+    survives_offline_spam: OfflineSpam,
+    survives_finite_spam: FiniteSpam,
+    survives_false_share: FalseShare,
+    survives_loaded_stall: LoadedStall,
+    survives_loaded_delay: LoadedDelay,
+    survives_false_deficits: FalseDeficits,
+    survives_trailing_lag: TrailingLag,
+    survives_collide_macs: CollideMacs,
 }
 
 macro_rules! define_deadline_tests {
@@ -229,6 +237,9 @@ define_deadline_tests! {
     meets_deadline_under_suppress_bids: SuppressBids,
     meets_deadline_under_drop_batches: DropBatches,
     meets_deadline_under_solicit_answers: SolicitAnswers,
+    meets_deadline_under_loaded_stall: LoadedStall,
+    meets_deadline_under_loaded_delay: LoadedDelay,
+    meets_deadline_under_false_share: FalseShare,
 }
 
 /// Few seeds show this. A wait of over 283 s would be worse than that in `journal/catch-up-stream.md`.

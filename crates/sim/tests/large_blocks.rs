@@ -131,3 +131,13 @@ fn false_chunks_in_large_blocks_make_no_accepted_entry_late() {
 fn false_parity_in_large_blocks_makes_no_accepted_entry_late() {
     check_deadline_under(Strategy::FalseParity, 500.0);
 }
+
+/// Any depot can tag its entries as offline, and the service to laggards adds to the rounds that those fill (rule F4).
+#[test]
+fn offline_spam_beside_false_laggards_leaves_half_of_the_deadline() {
+    let nodes = Vec::from_iter((1..NODE_COUNT).step_by(3));
+    let fault = create_fault(FaultKind::Byzantine(Strategy::TrailingLag), &nodes, LOAD_S.start, DURATION_S);
+    let (scenario, record) = play_load(15.0, vec![Fault { until_us: None, ..fault }]);
+    let figures = Figures::compute(&scenario, &record, &Selection::default());
+    assert!(figures.latency_s.p50 <= 45.0 / 2.0, "{:?}", figures.latency_s);
+}

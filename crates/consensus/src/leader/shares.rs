@@ -39,6 +39,16 @@ fn classify_backlog(context: &Context, depot: NodeIndex) -> Backlog {
     }
 }
 
+/// Returns the bytes of `budget` for the offline backlogs, beside the `finite_bytes` of the other depots (rule F4).
+///
+/// The tags may be false, so those bytes delay the latest block only while its entries are young. A failed leader or the
+/// service to laggards then shrinks the next block, and the other depots' entries keep the time for a further fault.
+fn compute_offline_bytes(context: &Context, budget: &BlockBudget, finite_bytes: usize) -> usize {
+    let end_slot = context.peers.rounds().get_backlog_time().slot() + context.timing.get_short_term_slots() / 2;
+    let slack_bytes = (end_slot.saturating_sub(context.start.slot()) as f32 / budget.byte_slots) as usize;
+    budget.target_bytes.min(slack_bytes).saturating_sub(finite_bytes).max(budget.target_bytes / MIN_OFFLINE_DIVISOR)
+}
+
 /// The shares of one round, in bytes per unit of weight.
 #[derive(Default)]
 pub struct Shares {
@@ -94,8 +104,7 @@ impl Shares {
         };
         let finite_requests = list_requests(Backlog::Finite);
         let finite_bytes: usize = finite_requests.iter().map(|(bytes, _)| bytes).sum();
-        let offline_bytes =
-            budget.target_bytes.saturating_sub(finite_bytes).max(budget.target_bytes / MIN_OFFLINE_DIVISOR);
+        let offline_bytes = compute_offline_bytes(context, budget, finite_bytes);
         self.offline = compute_fair_share(&list_requests(Backlog::Offline), offline_bytes, f32::MAX, usize::MAX);
         let limit_request = |&(depot, (bytes, weight)): &(NodeIndex, Request)| {
             let share = self.offline.filter(|_| classify_backlog(context, depot) == Backlog::Offline);
