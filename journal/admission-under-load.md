@@ -31,10 +31,13 @@ Each row adds to the one before. The scenarios are shortened to 135 s of load, o
 | Step | Leader's crash: late runs; longest wait s; worst minute | 49 crash | Step to 2,000 |
 |---|---|---|---|
 | Items 1, 2 and 4, and the proportional cut; 4 seeds | 2 of 4; 47; 360 | 3 of 4; 68; 368 | 1 of 4; 53; 271 |
-| Owners keep sending parity and rows shrink by 9% ([airtime](capacity.md)); finalization by age; later complaints | 2 of 4; 64; 494 | 1 of 4; 51; 471 | 0 of 4; 41; 634 |
+| Owners keep sending parity and rows shrink by 9% ([cheaper rounds](cheaper-large-rounds.md)); finalization by age; later complaints | 2 of 4; 64; 494 | 1 of 4; 51; 471 | 0 of 4; 41; 634 |
 | Leftovers first; requests of depots that have missed an election are believed; 8 seeds | 1 of 8; 46; 474 | | |
 | Item 5, and rounds of 5.8 s instead of 7.4; 3 seeds | 0 of 3; 33; 564 | 0 of 3; 35; 519 | |
 | Blocks of up to 25,000 bytes; the full scenarios, 3 seeds | 0 of 3; 39; 520 | 0 of 3; 34; 477 | 0 of 3; 32; 829 |
+
+Two later changes were measured singly, on eight seeds of the 49 crashes. Counting the next collection toward a block's age changed one run, whose worst minute rose from 504 to 597. Obeying a stated share at once, instead of doubling toward it,
+raised the worst run from 316 to 352: that run had a bare quorum, a failed trial and a round without parity.
 
 The changes of one row were not measured singly. [The manual](../docs/performance.md#at-the-capacity) has the figures on seeds that nobody tuned on.
 
