@@ -49,3 +49,13 @@ held early in the next term. Terms are often contested during an honest drain to
   entries late, against 0, 0, 0 and 317 before F4 and L11. `meets_deadline_under_loaded_stall` is the expected failure.
 - `loaded_delay` makes 2,679, 1,310, 0 and 967 entries late, against 3,873, 446, 1,742 and 9,369.
 - The credit of F4 counts entries and not bytes, and does not depend on whether the offline counter is enabled.
+
+## The other strategies
+
+Late entries on seed 900001, with those before F4 in brackets. Every late entry here had waited for admission.
+
+| Strategy | With coordinators | Without |
+|---|---|---|
+| `finite_spam` | 269 (348) | 171 (182), before the fix |
+| `false_share` | 0 (0), before the fix | 388 (385) |
+| `false_deficits`, `collide_macs` | 0 | 0 |
