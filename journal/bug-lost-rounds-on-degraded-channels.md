@@ -45,6 +45,11 @@ it took six hard seeds with two side valleys from 17 to 1.4% late.
 | `mass_crash_with_leader` | 5 of 24 | 0.01% | 19.5 | 36.0 | 53 |
 | `two_side_valleys` | 5 of 18 | 1.96% | 19.5 | 28.6 | 113 |
 | `spam_in_valley` | 1 of 20 | under 0.01% | 15.8 | 23.3 | 61 |
+| `garbage_in_valley` | 14 of 20 | 0.73% | 25.0 | 38.4 | 80 |
+| `random` with five honest coordinators | 0 of 16 | 0 | 9.5 | 17.7 | 40 |
+| `random` without | 0 of 18 | 0 | 9.5 | 19.4 | 40 |
+
+Those samples of `random` are too small to show a rate. On seeds from 101, three of 21 runs without coordinators missed, each during the term of a leader that seemed to censor or delay.
 
 ## Complaints
 

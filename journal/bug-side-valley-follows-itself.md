@@ -26,3 +26,4 @@ A lower threshold on recent samples is more exact on most seeds, but the counts 
 
 **Cost.** A liar that states the count 0 is now the only source of the remote nodes that hear it and no honest gateway. Before, that took two liars, or one with extra beacons.
 Such a node has no honest majority among its sources, which was a limit already. The strategies `false_hops` and `time_lie` cover the rule.
+With 25 `time_lie` nodes beside one side valley, four seeds had no late entry before or after. The median p99 was 18.2 s before and 19.7 s after, in builds that also differ in other changes.
