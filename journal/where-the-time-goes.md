@@ -137,3 +137,8 @@ The seeds differ, so small changes mean little.
 
 The simulator now carries 700 entries/s through a leader's crash. Do 150 real processes too, with real signatures, disks and HTTP, and how do they compare with release 0.4.0, also on `counter`?
 And why were 300 real processes a third slower than the simulator? The development machine runs sweeps at a load of 30 to 70, which delays frames, so one idle 32-core machine answers that.
+
+## Question for many machines, at twice the load
+
+Where do the capacity and the deadline end now, at 150 nodes on seeds that nobody has tuned on, and has a gain made an attack worse? That needs about 1,600 runs, or 20 core-hours,
+while the development machine runs the tests. 24 machines with 8 cores run them.
