@@ -58,6 +58,22 @@ The changes of one row were not measured singly. [The manual](../docs/performanc
 - **Admission by the age of the queue alone** cannot stop a step, since all depots fill their queues within one round.
 - **Finalizing every large block by its own poll** gives the same waits at a 13% lower capacity, by calculation.
 
+## A returning node
+
+A node that was off for 60 s lacks 82 kB, whose service takes 40% of the channel for 80 s. The worst minute then misses the limit of 450 entries/s. Two designs were built.
+
+| Design | Runs with late entries | Worst minute: median, worst | Longest lag s |
+|---|---|---|---|
+| Slices beside smaller, chained blocks ([the default](bug-service-of-large-blocks.md)); 16 new seeds | 3, with 54 entries | 432, 407 | 89 |
+| Longer slices beside blocks of 19,000 bytes, each finalized by its own poll (`experiments/unchained-service.patch`); 4 tuning seeds of a shorter scenario | 0 | 449, 415 | 101 |
+
+The second commits as much, about 620 entries/s, in steps of 18 s. It breaks the bound of 90 s on catching up in one of its four runs, and the sample is too small to show fewer late entries, so it is not the default.
+
+## Liars staged the load
+
+Rule L11 first followed any large proposal. A model acting as tester showed that spammers could then lengthen a hostile leader's leases, and `flood` made 9.3% of the entries late on 20 seeds, against 6.0% before this work.
+The timeouts now need a committed block with 250 entries outside its `f` largest batches.
+
 ## What stands in the way
 
 - **The worst minute after a crash** is bounded by the pipeline. Entries in flight rise from 8 s of load to about 24 s: the lost collection, 2 s of silence, a poll, the larger collection and two more polls. That leaves about 510 entries/s in the minute that ends

@@ -342,7 +342,7 @@ fn node_from_which_a_coordinator_hides_its_turn_stays_out_of_the_next_turns() {
 }
 
 #[test]
-fn lease_without_a_block_holds_a_full_one_for_a_while_after_a_large_proposal() {
+fn lease_without_a_block_holds_a_full_one_for_a_while_after_honest_depots_have_filled_a_large_one() {
     let (mut leadership, timing) = (create_follower(), Timing::new(RadioParameters::DEFAULT, 4));
     let pace = leadership.get_pace(400);
     let count_lease_slots = |leadership: &Leadership, slot| {
@@ -351,6 +351,9 @@ fn lease_without_a_block_holds_a_full_one_for_a_while_after_a_large_proposal() {
     };
     let [short_slots, _] = count_lease_slots(&leadership, 450);
     leadership.record_proposal(8000, 24, 400);
+    leadership.record_commit(vec![4000, 80, 80, 80], 1, 400);
+    assert_eq!(count_lease_slots(&leadership, 450), [short_slots; 2], "one hostile depot may have filled the block");
+    leadership.record_commit(vec![1000; 4], 1, 400);
     let long_slots = pace.get_long_lease_slots(&timing) + timing.get_full_block_slots();
     assert!(long_slots > short_slots + 90, "{long_slots} and {short_slots} slots");
     assert_eq!(count_lease_slots(&leadership, 450), [long_slots; 2]);
