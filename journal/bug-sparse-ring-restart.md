@@ -47,3 +47,10 @@ The stale samples outvoted the members, whose lines ran free and split into seve
 Rule T13 drops those samples, and lets the members send two beacons a second in the empty slots. Four of 150 now restart one node in 5 to 10 s (12 seeds),
 and a deaf leader stalls commits for 8 to 29 s (20 seeds). The beacons alone left restarts of 55 to 75 s and stalls of 51 to 85 s in a few seeds.
 They use about 3% of the channel, in windows that were empty.
+
+## A tie between two trials
+
+Seed 7 of the restart at 300 depots took 65 s. Nodes 1 and 2 claimed the same slot. Node 2 heard the claim that preceded its own, but it had two of four votes, and a trial
+resigned only with fewer than half. A third member could not vote yet, so neither trial had a quorum, and both ran for their whole 27 s.
+
+A trial with a rival now also resigns after three polls in a row that leave it with exactly half of the votes. The seed takes 53 s. Other runs do not change.

@@ -44,3 +44,16 @@ A signature on each nonce would end the forgery, and would take a whole owner wi
 
 **Tests.** `a_replay_of_signed_heights_does_not_permit_a_vote_at_a_decided_height`, the planted bug `challenge_without_own_nonce`,
 `ledger_resumes_if_every_node_awaits_the_others`, and the strategy `false_challenges`.
+
+## Answering the rarest signer first
+
+With 12 forgers, seed 3 of the ridge took 210 s. All nonces were listed after 105 s, but one member's signature needed another 90 s to reach node 39.
+A node answered requests in random order, and overlapping sums cannot be added, so an answer for a common signer could exclude the sum with a rare one.
+It now answers first for the member that is in the fewest of its sums.
+
+| Seeds, under `forge_height_proofs` | Before, s | After, s |
+|---|---|---|
+| 0 to 23 | 100 to 210, mean 130 | 90 to 150, mean 111 |
+| 1000 to 1019, not used for the choice | 90 to 220, mean 132 | 90 to 160, mean 122 |
+
+The changes for throughput were not the cause: before them, seeds 0 to 23 took 100 to 170 s, with a mean of 128 s.

@@ -109,19 +109,33 @@ fn depot_behind_one_gateway_commits_within_the_deadline() {
 }
 
 /// The operation takes several blocks, and the depot receives its grants only through relays.
+#[track_caller]
+fn assert_operation_commits_over_relays(node_count: usize, seed: u64, message: &str) {
+    let mut scenario = Scenario { coordinators: vec![2], ..create_idle_scenario(node_count, Vec::new()) };
+    scenario.medium.loss = 0.3;
+    let mut ring = Ring::start(&scenario, 0, &[(60, Change::ReplaceKey(1))], seed);
+    ring.simulation.cut_link(0, 2);
+    ring.has_load = false;
+    while ring.officers.get_open_change().is_some() {
+        assert!(ring.time_s < 60 + DEADLINE_S, "{node_count} nodes, seed {seed}: {message}");
+        ring.submit_issue(3, 1);
+        ring.play_until(ring.time_s + 1);
+    }
+}
+
 #[test]
 fn depot_with_a_dead_link_to_the_only_coordinator_commits_an_operation_within_the_deadline() {
     for (node_count, seed) in [4, 5, 7].into_iter().flat_map(|count| (0..8).map(move |seed| (count, seed))) {
-        let mut scenario = Scenario { coordinators: vec![2], ..create_idle_scenario(node_count, Vec::new()) };
-        scenario.medium.loss = 0.3;
-        let mut ring = Ring::start(&scenario, 0, &[(60, Change::ReplaceKey(1))], seed);
-        ring.simulation.cut_link(0, 2);
-        ring.has_load = false;
-        while ring.officers.get_open_change().is_some() {
-            assert!(ring.time_s < 60 + DEADLINE_S, "{node_count} nodes, seed {seed}: depot 0 starves");
-            ring.submit_issue(3, 1);
-            ring.play_until(ring.time_s + 1);
-        }
+        assert_operation_commits_over_relays(node_count, seed, "depot 0 starves");
+    }
+}
+
+/// Any change of the protocol moves the misses; see `journal/bug-late-operation-over-relays.md`.
+#[test]
+#[should_panic(expected = "known bug: an operation over relays is late")]
+fn operation_over_relays_meets_the_deadline_in_every_run() {
+    for seed in 8..400 {
+        assert_operation_commits_over_relays(4, seed, "known bug: an operation over relays is late");
     }
 }
 

@@ -22,6 +22,8 @@ const SILENT_WINDOW_COUNT: usize = 24;
 const MIN_PROBE_COUNT: usize = 3;
 /// After this many plans without an answer, the leader is cut off and only disturbs its successor.
 const MAX_UNANSWERED_COUNT: usize = 3;
+/// A trial with a rival resigns after this many polls that leave it with the votes of exactly half of the members.
+const MAX_TIED_POLL_COUNT: usize = 3;
 /// This many frames outside the windows of a plan show that another leader's plan runs.
 const MIN_FOREIGN_FRAME_COUNT: usize = 12;
 /// This many show a jammer in a trial's short plans. Most of its frames collide with the answers.
@@ -66,6 +68,8 @@ pub struct OwnTerm {
     foreign_frame_count: usize,
     timer: GridTime,
     unanswered_count: usize,
+    /// The consecutive polls beside a rival after which exactly half of the members had voted.
+    tied_poll_count: usize,
     /// Whether the trial waits for a quiet channel, and whether it has done so before.
     is_deferred: bool,
     was_deferred: bool,
@@ -80,6 +84,7 @@ impl OwnTerm {
             foreign_frame_count: 0,
             timer: start,
             unanswered_count: 0,
+            tied_poll_count: 0,
             is_deferred: false,
             was_deferred: false,
         }
@@ -237,8 +242,11 @@ impl OwnTerm {
         }
         // Censorship observers have ended the term without this node, whose plans would collide with its successor's.
         let is_deposed = is_disturbed && leadership.is_contested() && !is_coordinator;
+        let is_rival_poll = self.has_rival && schedule.plan.proposal.is_some();
+        let is_tied = is_rival_poll && 2 * vote_count == committee.members().len();
+        self.tied_poll_count = if is_tied { self.tied_poll_count + 1 } else { 0 };
         let is_outvoted =
-            self.has_rival && schedule.plan.proposal.is_some() && 2 * vote_count < committee.members().len();
+            is_rival_poll && 2 * vote_count < committee.members().len() || self.tied_poll_count >= MAX_TIED_POLL_COUNT;
         let has_collided = is_aborted
             && schedule.start.slot() == context.tenure.start
             && !leadership.is_leader_named()

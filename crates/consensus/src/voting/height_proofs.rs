@@ -144,6 +144,10 @@ impl HeightProofs {
         let own_aggregate = Aggregate { signers: NodeSet::from_iter([signer.index]), signature };
         let mut answered_members = Vec::from_iter(requested_members.iter());
         answered_members.shuffle(rng);
+        // Overlapping sums cannot be added, so the member that is in the fewest sums is answered first.
+        answered_members.sort_by_cached_key(|&member| {
+            collection.aggregates.iter().filter(|aggregate| aggregate.signers.contains(member)).count()
+        });
         let answers = (answered_members.into_iter())
             .filter_map(|member| collection.aggregates.iter().find(|aggregate| aggregate.signers.contains(member)));
         let latest_aggregate = collection.latest_aggregate.as_ref().filter(|_| rng.random());
