@@ -212,7 +212,9 @@ class Recorder:
             self.workload.record_commit(depot.node.index, request, replies[0]["sequence"], has_rule_version_4)
         if "quantity" in request and self.generator.random() < INVALID_REQUEST_PROBABILITY:
             other_content = request | {"quantity": request["quantity"] + 1000}
-            await depot.call_node(depot.node, ENTRIES_PATH, {}, other_content)
+            # An unanswered question records nothing, so the id is still free for other content.
+            if not all("question" in reply for reply in replies):
+                await depot.call_node(depot.node, ENTRIES_PATH, {}, other_content)
             await depot.call_node(depot.node, ENTRIES_PATH, {}, request | {"id": "malformed", "quantity": -1})
             await depot.call_node(depot.node, ENTRIES_PATH, {}, other_content | {"id": "no-token"}, is_authorized=False)
 
