@@ -52,3 +52,13 @@ Entries that had waited for 15 to 20 s before the crash are late with the first 
 
 **Failed.** Finalizing an overdue block before a release, together with serving laggards in a trial's first retry: the same 7 runs missed, with 273 late entries against 271.
 Shares in proportion to the backlog were not built: the share was already down to the guaranteed rate's.
+
+## Returning depots end an honest term
+
+With radio format 5, seed 6 of `entries_meet_the_deadline_under_common_loss_with_49_nodes_down` takes 45.9 s, so that test is an expected failure again.
+On its first 30 seeds, the code before that format (4196366f) and after it each miss once, by 3.5 and 0.9 s. But the mean p99 of the first twelve has risen from 27.1 to 29.1 s, and no single change was found to cause that.
+
+In seed 6, four depots restart at 180 s with pending entries, and have caught up at 209 s. Their entries' wait includes those 29 s, so they complain at 214 s, before any leader could have granted them.
+The election is contested, two candidates start, and 61 nodes refuse the proposal of one. That costs 15 s.
+
+**Open.** The wait should start when a restarted node first catches up. It must not restart at each later lag, which a hostile leader can cause. That was not built.

@@ -242,17 +242,13 @@ define_deadline_tests! {
     meets_deadline_under_false_share: FalseShare,
 }
 
-/// Few seeds show this. A wait of over 283 s would be worse than that in `journal/catch-up-stream.md`.
+/// Long waits are rare, so this plays many seeds. The README lists those of a larger ledger as a known issue.
 #[test]
-#[should_panic(expected = "known bug: a flood delays entries by over three minutes")]
 fn flood_delays_entries_by_at_most_three_minutes() {
     for seed in 52..92 {
         let Attack { scenario, record } = Attack::play(create_strategy_faults(Strategy::Flood), 283.0, seed);
         let max_s = Figures::compute(&scenario, &record, &Selection::default()).latency_s.max;
-        assert!(
-            max_s <= MAX_LATENCY_S,
-            "known bug: a flood delays entries by over three minutes: seed {seed}, {max_s} s"
-        );
+        assert!(max_s <= MAX_LATENCY_S, "seed {seed}: {max_s} s");
     }
 }
 
