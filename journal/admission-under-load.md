@@ -72,7 +72,7 @@ The second commits as much, about 620 entries/s, in steps of 18 s. It breaks the
 ## Liars staged the load
 
 Rule L11 first followed any large proposal. A model acting as tester showed that spammers could then lengthen a hostile leader's leases, and `flood` made 9.3% of the entries late on 20 seeds, against 6.0% before this work.
-The timeouts now need a committed block with 250 entries outside its `f` largest batches.
+The timeouts now need a committed block with 250 entries outside its `f` largest batches. On the same seeds, `flood` then made 5.8% late.
 
 ## What stands in the way
 
