@@ -54,6 +54,14 @@ The public order now applies 9.6 s into a vacancy, and traffic only delays its t
 Reserving the last poll's measured length had no visible effect. Before C6, five runs each of `starve` and of `covert` in a valley all completed, within 66 and 90 s.
 A member can abuse C6 with a dozen short frames per plan, which limits blocks to their smallest size.
 
+### Stuck runs with radio format 5
+
+On seeds 1 to 12 of `eclipse` with this strategy, 4196366f completes every run. 29151b0c leaves entries uncommitted in three, and in seed 9 nothing commits from 309 s until the end at 780 s.
+There, two or three candidates transmit at once, and each gets 20 to 60 answers. `every_entry_commits_under_chained_trials` is an expected failure again.
+
+Four intermediate builds each have one or two stuck runs among seeds 9, 11 and 12, so the cause is among the earliest changes. The [deleted early commit](bug-early-commit-split.md) is one of those, and is the first guess:
+it let nodes commit although the certificate's plan was jammed. That guess is not tested.
+
 ## What stands in the way
 
 - A standby that has missed the last certificate can start over the running leader, and goes on for its whole trial with 32 votes. That cost 13 s in a run

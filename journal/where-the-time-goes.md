@@ -138,7 +138,56 @@ The seeds differ, so small changes mean little.
 The simulator now carries 700 entries/s through a leader's crash. Do 150 real processes too, with real signatures, disks and HTTP, and how do they compare with release 0.4.0, also on `counter`?
 And why were 300 real processes a third slower than the simulator? The development machine runs sweeps at a load of 30 to 70, which delays frames, so one idle 32-core machine answers that.
 
+## The third table
+
+Release 0.4.0 and this tree alternate on one idle 32-core machine, on three seeds for each load. `counter` has 120 s of load (fdc36346, seeds from 910001). The other has 85 s at 700 entries/s, during which the leader crashes
+(a build near 43e43c67, seeds from 900002). The columns show the first seed of each. [performance.md](../docs/performance.md) has the ranges.
+
+| | `counter`, 0.4.0 | `counter`, now | 700 entries/s, 0.4.0 | 700 entries/s, now | 300 depots, now |
+|---|---|---|---|---|---|
+| Committed entries, of those offered | All | All | 30,059 of 64,134 | 64,032 of 64,134 | All |
+| Their wait: median, p99, maximum, s | 5.7, 8.0, 9.8 | 5.8, 7.7, 8.9 | 22.1, 76.6, 80.5 | 19.0, 33.6, 39.0 | 11.1, 28.1, 32.5 |
+| **An entry's seconds: typical / slowest 1%** | | | | | |
+| Until accepted | 0.01 / 0.01 | 0.01 / 0.01 | 0.29 / 0.01 | 0.06 / 7.97 | 0.02 / 0.02 |
+| Until its proposal | 1.90 / 3.99 | 1.75 / 4.08 | 12.38 / 65.37 | 10.01 / 16.34 | 3.90 / 21.42 |
+| First poll and the next collection | 2.19 / 2.56 | 2.21 / 2.29 | 7.27 / 10.56 | 6.28 / 8.27 | 3.97 / 5.06 |
+| Second poll | 1.55 / 1.66 | 1.77 / 1.80 | 2.44 / 2.51 | 2.49 / 2.82 | 3.04 / 3.44 |
+| From the first node's commit until its depot's | 0.07 / 0.35 | 0.03 / 0.02 | 0.10 / 0.05 | 0.21 / 0.18 | 0.14 / 0.14 |
+| Share that missed a proposal | 7% / 92% | 0% / 100% | 85% / 100% | 84% / 100% | 37% / 100% |
+| Share that met a new leader | 0% / 0% | 0% / 0% | 18% / 100% | 29% / 0% | 0% / 100% |
+| **Seconds until half, 90% and the last of the nodes have finished, in the median block** | | | | | |
+| Collection | 0.23, 0.41, 0.47 | 0.23, 0.41, 0.46 | 1.26, 2.25, 2.55 | 1.41, 2.25, 3.00 | 0.30, 0.56, 0.63 |
+| Poll | 1.07, 1.56, 1.63 | 1.07, 1.57, 1.64 | 1.58, 2.28, 2.36 | 1.23, 1.83, 1.92 | 1.95, 2.99, 3.11 |
+| Commit | 0.19, 0.21, 0.75 | 0.01, 0.02, 0.22 | 0.05, 0.37, 0.55 | 0.09, 0.16, 0.24 | 0.07, 0.10, 0.53 |
+| **Share of the time at the median node, %** | | | | | |
+| Computing; on disk | 1.1; 0.8 | 1.0; 0.6 | 1.4; 0.7 | 1.9; 1.1 | 1.1; 1.5 |
+| Waiting while another node sends; on a silent channel | 86.9; 12.6 | 87.0; 12.5 | 88.2; 11.4 | 85.8; 13.7 | 84.8; 15.0 |
+
+**The limits.** `counter`'s p99 is 4.0 times the 1.93 s of any two-phase protocol, and 1.6 times this design's 4.8 s. Under overload the simulator commits 938 entries/s, which is 59% of the channel's 1,600 in endless rounds.
+
+**What stands in the way.** Nodes still compute for 2% of the time at most, and wait for the channel. At 40 entries/s the slowest entries are those that miss a proposal. At 700, a fault costs a few rounds of 6 s,
+and a returning node takes 40% of the channel; [admission-under-load.md](admission-under-load.md#what-stands-in-the-way) has the remedies that are left.
+
+The third run at 700 entries/s had 180 late entries, and 93% of its slowest met a new leader. An earlier build had collapsed on real processes, with 494 entries/s and 2.2% late, since voters needed longer for a large block than the simulator's do. Rule A6 gives them that time.
+
+**300 depots.** In the table's run, collections grew from 0.5 to over 1 s, and the leader was replaced at 154 s. The slowest entries had waited 21 s for a proposal by then. A second run of that seed, with debug logs, kept its leader
+and had a p99 of 14.9 s, against about 12 s in the simulator. In its polls, only 35 answers were `Busy` and 8 lacked data, so slow nodes do not explain the rest. Why the first run's collections grew is not known.
+
 ## Question for many machines, at twice the load
 
 Where do the capacity and the deadline end now, at 150 nodes on seeds that nobody has tuned on, and has a gain made an attack worse? That needs about 1,600 runs, or 20 core-hours,
 while the development machine runs the tests. 24 machines with 8 cores run them.
+
+The answer is in [performance.md](../docs/performance.md), from 1,900 runs. These are the runs that miss on the same seeds, before this work (4196366f) and after it (330a1ed5).
+
+| Scenario | Runs | Before | After |
+|---|---|---|---|
+| `random` | 100, 300 | 10, with 0.73% late | 29, with 0.27% late |
+| `ridge` | 40 | 5 | 6 |
+| `garbage`, `equivocate`, `coordinator_hostile`, `spam` | 20 | 10, 12, 2, 0 | 7, 10, 3, 0 |
+| `eclipse`, `mixed`, `hostile_proposer` | 10 | 4, 3, 0 | 4, 3, 2 |
+
+The longest wait under `equivocate` rose from 148 to 380 s, and the median p99 of `sudden_crash` from 14.0 to 17.8 s. Neither was traced.
+
+The median p99 of `counter_scale` rose from 12.0 to 14.2 s. A wrong guess was that reservations leave a ring of 300 too few contention windows: with the former number, six runs had 11.9 to 12.4 s, but four runs of fdc36346 without that change had 11.9 to 12.5 s.
+So a change after 330a1ed5 had already removed the regression.
