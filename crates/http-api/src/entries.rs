@@ -135,8 +135,14 @@ pub struct EntryReply {
     pub submitted_by: String,
     /// The time of submission on this node's wall clock.
     pub submitted_unix_ms: u64,
-    /// In a search: how far that clock has been set forward since, or back if negative. It is absent if the clock was not
-    /// set, or if the node has restarted since.
+    /// The time on that clock at which the node stored the outcome. Releases up to 0.4.0 recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committed_unix_ms: Option<u64>,
+    /// The time on the client's clock at which a person made the entry, if the client sent it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub created_unix_ms: Option<u64>,
+    /// In a search: how far the node's clock has been set forward since the submission, or back if negative. It is
+    /// absent if the clock was not set, or if the node has restarted since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_step_s: Option<i64>,
     /// Whether the node has a `stale_reason`, or has skipped blocks that may have reversed the entry. It is also set for an

@@ -16,6 +16,7 @@ use serde_json::value::RawValue;
 const ROWS_PER_TASK: usize = 512;
 /// The rows whose text is in memory at once.
 const ROWS_PER_WRITE: usize = 128 * ROWS_PER_TASK;
+const CELL_SEPARATORS: [char; 4] = [';', '\t', '\r', '\n'];
 
 /// Writes rows with a fixed header to `W`.
 pub struct SpreadsheetWriter<W: Write> {
@@ -93,12 +94,21 @@ pub fn protect_code(code: &str) -> String {
 /// Puts an apostrophe before text that a spreadsheet would evaluate. A spreadsheet in another locale splits cells at
 /// semicolons or tabs, so the text after those is escaped too.
 fn escape_formula(text: Cow<str>) -> Cow<str> {
-    let is_formula = |part: &str| part.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
-    let parts = text.split_inclusive([';', '\t', '\r', '\n']);
+    let parts = text.split_inclusive(CELL_SEPARATORS);
     if !parts.clone().any(is_formula) {
         return text;
     }
     parts.flat_map(|part| [if is_formula(part) { "'" } else { "" }, part]).collect()
+}
+
+/// Removes the apostrophes that [`escape_formula`] has added to `text`.
+pub(crate) fn unescape_formula(text: &str) -> String {
+    let parts = text.split_inclusive(CELL_SEPARATORS);
+    parts.map(|part| part.strip_prefix('\'').filter(|rest| is_formula(rest)).unwrap_or(part)).collect()
+}
+
+fn is_formula(text: &str) -> bool {
+    text.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@'])
 }
 
 #[cfg(test)]

@@ -141,6 +141,9 @@ pub struct SubmissionContext {
     pub commit_running_time_ms: Option<u64>,
     /// The position at its acceptance.
     pub accepted_at: Option<AcceptedAt>,
+    /// The host's wall clock when the node stored the outcome. Database format versions below 7 lack it.
+    #[serde(skip)]
+    pub committed_unix_ms: Option<u64>,
 }
 
 /// The state of the ledger and the queue when a submission was accepted.
@@ -156,7 +159,7 @@ impl SubmissionContext {
     /// Returns the context of `request`, which a node at `ledger` accepts.
     pub fn new(ledger: &Ledger, request: &EntryRequest, created_unix_ms: Option<u64>) -> Self {
         let household = request.household.and_then(|card| ledger.find_household_number(card, request.issued_on));
-        Self { household, created_unix_ms, commit_running_time_ms: None, accepted_at: None }
+        Self { household, created_unix_ms, ..Self::default() }
     }
 }
 

@@ -79,9 +79,10 @@ impl FormatArguments {
         }
     }
 
-    /// Adds the user's answers about unread parts to `other_answers`.
+    /// Adds the user's answers about unread parts and sums to `other_answers`.
     pub(super) fn complete_answers(&self, other_answers: Answers) -> Answers {
-        Answers { ignore_other_columns: self.ignore_other_columns, ignore_text: self.ignore_text, ..other_answers }
+        let Self { ignore_other_columns, ignore_text, has_sections, .. } = *self;
+        Answers { ignore_other_columns, ignore_text, has_sections, ..other_answers }
     }
 
     /// Reads the file at `path`, and completes `other_options` with the user's.

@@ -6,7 +6,7 @@ use anyhow::bail;
 use serde::Deserialize;
 use slotledger_client::{Client, ClientError};
 use slotledger_http_api::{AtHeight, DateSource, Entries, EntryReply, EntryStatus, Lots, Waybills};
-use slotledger_ledger::{Card, CardStatus, Catalog, Date, FACTS_RULE_VERSION, Registration};
+use slotledger_ledger::{Card, CardStatus, Catalog, Date, EntryKind, FACTS_RULE_VERSION, Registration};
 use slotledger_records::import::{DepotState, ImportedEntry, RowSource, Submission, SubmissionState};
 
 use crate::bulk_submission::TimeoutArguments;
@@ -200,7 +200,7 @@ impl NodeReader<'_> {
         submissions.reverse();
         // A supervisor states the time when the host's clock cannot be trusted.
         if !matches!(self.retry(Client::get_date)?.source, Some(DateSource::HostClock | DateSource::Device)) {
-            submissions.iter_mut().for_each(|submission| submission.submitted_minutes = None);
+            submissions.iter_mut().for_each(|submission| submission.event_minutes = None);
         }
         for Submission { request, date, .. } in submissions.iter().filter(|it| it.state != SubmissionState::Rejected) {
             depot.settlement_dates.extend(request.counterparty.zip(request.waybill).map(|waybill| (waybill, *date)));
@@ -224,6 +224,7 @@ fn convert_reply(reply: EntryReply, today: Date, catalog: &Catalog) -> Submissio
     let has_clock_step = reply
         .clock_step_s
         .is_some_and(|step_s| (MAX_CLOCK_STEP_S..DAY_S - MAX_CLOCK_STEP_S).contains(&step_s.rem_euclid(DAY_S)));
+    let [first_unix_ms, last_unix_ms] = compute_event_interval(&reply);
     let EntryReply { id, entry: request, sequence, submitted_unix_ms, .. } = reply;
     // The node's clock may be wrong, so it only widens the range of dates, by at most the duration of a stall.
     let clock_date = catalog.utc_offset.get_date(submitted_unix_ms);
@@ -237,7 +238,54 @@ fn convert_reply(reply: EntryReply, today: Date, catalog: &Catalog) -> Submissio
     let submitted_on = if is_plausible { clock_date } else { first_date };
     let submitted_on = reply.accepted_date.map_or(submitted_on, |date| date.min(submitted_on));
     let source = reply.source.as_deref().and_then(RowSource::parse);
-    let local_minutes = ((submitted_unix_ms / 1000) as i64 + catalog.utc_offset.to_seconds()).div_euclid(60);
-    let submitted_minutes = (clock_date == date && !has_clock_step).then_some(local_minutes.rem_euclid(24 * 60) as u16);
-    Submission { id, request, source, state, date, submitted_on, sequence, submitted_minutes, may_predate_sources }
+    let midnight_unix_ms = catalog.utc_offset.get_midnight_unix_ms(date);
+    let get_minutes = |unix_ms: u64| (unix_ms.saturating_sub(midnight_unix_ms) / 60_000).min(24 * 60 - 1) as u16;
+    let event_minutes = (clock_date == date && !has_clock_step).then(|| [first_unix_ms, last_unix_ms].map(get_minutes));
+    Submission { id, request, source, state, date, submitted_on, sequence, event_minutes, may_predate_sources }
+}
+
+/// Returns the earliest and the latest Unix time in milliseconds at which the goods of a live entry may have moved. Either
+/// the node's or the client's clock may be the wrong one, and the goods of a scan wait for its outcome.
+fn compute_event_interval(reply: &EntryReply) -> [u64; 2] {
+    let EntryReply { entry, submitted_unix_ms, .. } = reply;
+    let awaits_outcome = matches!(entry.kind, EntryKind::Issue | EntryKind::Basket) && entry.offline_tag.is_none();
+    let wait_ms = match reply.status {
+        _ if !awaits_outcome => 0,
+        EntryStatus::Pending => u64::MAX,
+        _ => reply.committed_unix_ms.map_or(0, |unix_ms| unix_ms.saturating_sub(*submitted_unix_ms)),
+    };
+    let created_unix_ms = reply.created_unix_ms.unwrap_or(*submitted_unix_ms);
+    [created_unix_ms.min(*submitted_unix_ms), created_unix_ms.max(*submitted_unix_ms).saturating_add(wait_ms)]
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// Returns the minutes of an entry of `kind` that was submitted at 10:00 UTC, with other `times` in minutes.
+    fn get_event_minutes(kind: &str, times: &[(&str, u64)]) -> Option<[u16; 2]> {
+        let (catalog, date) = (Catalog::create_sample(), "2027-02-10".parse().unwrap());
+        let mut reply = json!({
+            "id": "a", "status": "committed", "outcome": "applied", "date": date, "ticket": 1, "submitted_by": "clerk",
+            "stale": false, "entry": {"kind": kind, "item": "rice", "quantity": 5},
+        });
+        for &(name, minutes) in [("submitted_unix_ms", 600)].iter().chain(times) {
+            reply[name] = Value::from(catalog.utc_offset.get_midnight_unix_ms(date) + minutes * 60_000);
+        }
+        convert_reply(serde_json::from_value(reply).unwrap(), date, &catalog).event_minutes
+    }
+
+    #[test]
+    fn event_time_spans_the_wait_of_a_scan_and_the_disagreement_of_two_clocks() {
+        assert_eq!(get_event_minutes("issue", &[]), Some([600, 600]));
+        assert_eq!(get_event_minutes("issue", &[("committed_unix_ms", 840)]), Some([600, 840]));
+        assert_eq!(get_event_minutes("receive", &[("committed_unix_ms", 840)]), Some([600, 600]));
+        assert_eq!(get_event_minutes("receive", &[("created_unix_ms", 480)]), Some([480, 600]));
+        assert_eq!(
+            get_event_minutes("issue", &[("created_unix_ms", 900), ("committed_unix_ms", 605)]),
+            Some([600, 905])
+        );
+    }
 }

@@ -55,6 +55,8 @@ pub(super) fn create_reply(
         ticket: 0,
         submitted_by,
         submitted_unix_ms: 0,
+        committed_unix_ms: None,
+        created_unix_ms: None,
         clock_step_s: None,
         stale: reading.stale_reason.is_some(),
         counterparty_name: entry.counterparty.map(|depot| reading.ledger.catalog().get_depot_name(depot)),
@@ -83,6 +85,8 @@ pub(super) fn describe_submission(
         accepted_date: submission.context.accepted_at.map(|accepted_at| accepted_at.date),
         ticket: submission.ticket,
         submitted_unix_ms: submission.submitted_unix_ms,
+        committed_unix_ms: submission.context.committed_unix_ms,
+        created_unix_ms: submission.context.created_unix_ms,
         ..create_reply(submission.id.clone().unwrap_or_default(), entry, submitted_by, reading)
     };
     match &submission.state {

@@ -20,7 +20,10 @@ const CONTEXT_MARKER: u8 = 0xff;
 /// Precedes a submission's decision. It is not valid in UTF-8 either.
 const DECISION_MARKER: u8 = 0xfe;
 
-/// The request's hash, the context, the decision and the source, if there are any, follow the other fields.
+/// Precedes [`SubmissionContext::committed_unix_ms`]. No UTF-8 text starts with it.
+const COMMIT_TIME_MARKER: u8 = 0xfd;
+
+/// The request's hash, the context, the decision, the commit time and the source, if there are any, follow the other fields.
 pub(super) fn encode_submission(submission: &Submission) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(submission).expect("a submission is serializable");
     bytes.extend(submission.request_hash.iter().flatten());
@@ -29,6 +32,9 @@ pub(super) fn encode_submission(submission: &Submission) -> Vec<u8> {
     }
     if let Some(decision) = submission.decision.as_ref().filter(|_| submission.request_hash.is_some()) {
         bytes = postcard::to_extend(&(DECISION_MARKER, decision), bytes).expect("a decision is serializable");
+    }
+    if let Some(unix_ms) = submission.context.committed_unix_ms.filter(|_| submission.request_hash.is_some()) {
+        bytes = postcard::to_extend(&(COMMIT_TIME_MARKER, unix_ms), bytes).expect("a time is serializable");
     }
     bytes.extend(submission.source.iter().flat_map(|source| source.bytes()));
     append_checksum(&get_submission_key(submission.ticket, &submission.id), bytes)
@@ -48,11 +54,17 @@ pub(super) fn decode_submission(
             .map_err(|_| StorageFault::Corrupt(format!("submission {ticket} has an invalid context")))?,
         _ => (SubmissionContext::default(), rest),
     };
-    let (decision, source) = match rest {
+    let (decision, rest) = match rest {
         [DECISION_MARKER, rest @ ..] => (postcard::take_from_bytes(rest).map(|(it, rest)| (Some(it), rest)))
             .map_err(|_| StorageFault::Corrupt(format!("submission {ticket} has an invalid decision")))?,
         _ => (None, rest),
     };
+    let (committed_unix_ms, source) = match rest {
+        [COMMIT_TIME_MARKER, rest @ ..] => (postcard::take_from_bytes(rest).map(|(it, rest)| (Some(it), rest)))
+            .map_err(|_| StorageFault::Corrupt(format!("submission {ticket} has an invalid commit time")))?,
+        _ => (None, rest),
+    };
+    let context = SubmissionContext { committed_unix_ms, ..context };
     let source = (!source.is_empty()).then(|| String::from_utf8_lossy(source).into());
     Ok(Submission { ticket, id, request_hash, source, context, decision, ..submission })
 }

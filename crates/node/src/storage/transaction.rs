@@ -13,6 +13,7 @@ use super::rows::{
     IS_LAST_SENDER, StoredBlock, append_checksum, encode_submission, select_submissions, store_variable,
 };
 use super::running_time::{raise_running_time, record_untimed_entry, select_running_time};
+use crate::unix_time::get_unix_time;
 
 /// A connection on which a transaction is open.
 pub(super) struct SqlTransaction<'a>(pub &'a Connection);
@@ -47,6 +48,7 @@ impl Transaction for SqlTransaction<'_> {
             .filter(|submission| matches!(submission.state, SubmissionState::Pending))
             .ok_or_else(|| StorageFault::Corrupt(format!("submission {ticket} is not pending")))?;
         submission.context.commit_running_time_ms.get_or_insert(select_running_time(self.0)?);
+        submission.context.committed_unix_ms.get_or_insert(get_unix_time().as_millis() as u64);
         let entry = committed_entry.unwrap_or(&submission.entry).clone();
         let row = (ticket, encode_submission(&Submission { state, entry, ..submission }));
         self.execute_statement("UPDATE submissions SET is_pending = 0, data = ?2 WHERE ticket = ?1", row)

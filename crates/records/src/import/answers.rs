@@ -31,7 +31,7 @@ pub struct Answers {
     /// The row on LINE is booked as the entry with this number, whatever else it resembles
     #[arg(long, value_name = "LINE=NUMBER,...", value_delimiter = ',', value_parser = parse_pair)]
     pub booked_as: Vec<(u64, u64)>,
-    /// What to do about entries without a recorded source that may be removed rows
+    /// What to do about entries without a row or a recorded source that may be removed or corrected rows
     #[arg(long)]
     pub unmatched_entries: Option<UnmatchedEntries>,
     /// What to do if the ledger would reject some rows
@@ -85,6 +85,10 @@ pub struct Answers {
     /// Whether no text outside the table gives the rows a date, a unit, a lot or a depot.
     #[arg(skip)]
     pub ignore_text: bool,
+    /// Whether a row that equals the sum of others is an entry.
+    #[arg(skip)]
+    #[serde(rename = "sections")]
+    pub has_sections: bool,
 }
 
 fn parse_pair(text: &str) -> Result<(u64, u64), &'static str> {
@@ -142,7 +146,7 @@ pub enum ChangedRows {
     Book,
 }
 
-/// What to do about entries without a recorded source.
+/// What to do about entries without a recorded source, or whose rows an earlier version omitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum UnmatchedEntries {

@@ -4,6 +4,7 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use slotledger_records::import::{Answers, Column, DateOrder, ImportOptions, check_unread_parts, parse_file};
+use slotledger_records::spreadsheet::SpreadsheetWriter;
 
 use crate::{
     assert_asked, assert_entries, assert_not_asked, assert_refused, create_catalog_options, format_entries,
@@ -316,19 +317,98 @@ fn a_sheet_whose_only_date_is_corrected_is_not_booked_beside_the_original() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known bug: a second sheet of one date that has all rows of the first is taken for its version"
-)]
 fn a_second_sheet_that_breaks_the_rule_and_repeats_every_row_is_not_skipped() {
     let file = "date,kind,item,qty\n2027-02-08,receive,rice,50\n";
+    let longer_file = format!("{file}2027-02-08,receive,diesel,7\n");
     let mut node = Node::new();
     node.import_file(file, "--source-by date").unwrap();
-    let result = node.rename_file("second").import_file(&format!("{file}2027-02-08,receive,diesel,7\n"), "");
-    let is_skipped = result.is_ok_and(|plan| plan.steps.len() < 2);
-    assert!(
-        !is_skipped,
-        "known bug: a second sheet of one date that has all rows of the first is taken for its version"
-    );
+    node.clone().assert_booked(&longer_file, "", &["receive diesel 7"]);
+    node = node.rename_file("second");
+    node.assert_asked(&longer_file, "", "second_sheet", "entry 0");
+    assert_eq!(node.clone().import_file(&longer_file, "--source second").unwrap().steps.len(), 2);
+    assert_eq!(node.clone().import_file(&longer_file, "--source receipts").unwrap().steps.len(), 1);
+    node.assert_booked(&longer_file, "--source-by date", &["receive diesel 7"]);
+    let third_file = format!("{longer_file}2027-02-08,receive,kerosene,9\n");
+    node.rename_file("third").assert_booked(&third_file, "", &["receive kerosene 9"]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a redated and rewritten sheet")]
+fn a_redated_sheet_with_mostly_other_figures_is_not_booked_beside_the_original() {
+    let create_file =
+        |date, quantity| format!("date,kind,item,qty\n{date},receive,rice,50\n{date},receive,diesel,{quantity}\n");
+    let mut node = Node::new();
+    node.import_file(&create_file("2027-02-08", 7), "--source-by date").unwrap();
+    let result = node.import_file(&create_file("2027-02-09", 70), "");
+    assert!(result.is_err(), "known bug: a redated and rewritten sheet is taken for the next sheet");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a title in unknown words")]
+fn a_title_that_cancels_the_rows_in_unknown_words_stops_the_import() {
+    let result = Node::new().import_file("Imefutwa\ndate,kind,item,qty\n2027-02-08,receive,rice,50\n", "");
+    assert!(result.is_err(), "known bug: a title in unknown words is skipped");
+}
+
+#[test]
+fn an_omitted_row_that_returns_without_an_earlier_date_is_asked_about() {
+    for (date_name, old_date, new_date) in [("", "", ""), (",date", ",2027-02-08", ",2027-02-10")] {
+        let file = format!("kind,item,qty{date_name}\nreceive,rice,50{old_date}\n");
+        let mut node = Node::new();
+        node.import_file(&format!("{file}receive,diesel,7{old_date}\n"), "--source-by columns").unwrap();
+        node.import_file(&file, "--changed-rows skip").unwrap();
+        let [first_file, second_file, third_file] = [1, 2, 3].map(|row_count| {
+            let rows = ["kerosene,70", "beans,30", "oil,20"].map(|goods| format!("receive,{goods}{new_date}\n"));
+            format!("{file}{}", rows[..row_count].concat())
+        });
+        node.assert_asked(&first_file, "", "unmatched_entries", "entry 1");
+        let mut corrected_node = node.clone();
+        corrected_node.reverse_entry(1);
+        corrected_node.assert_booked(&first_file, "", &["receive kerosene 70"]);
+
+        node.assert_booked(&first_file, "--unmatched-entries keep", &["receive kerosene 70"]);
+        node.assert_asked(&second_file, "", "unmatched_entries", "entry 1");
+        node.assert_booked(&second_file, "--unmatched-entries final", &["receive beans 30"]);
+        node.assert_booked(&third_file, "", &["receive oil 20"]);
+    }
+}
+
+#[test]
+fn a_row_with_a_date_after_the_booking_of_an_omitted_one_is_new() {
+    let file = "date,kind,item,qty\n2027-02-08,receive,rice,50\n";
+    let mut node = Node::new();
+    node.import_file(&format!("{file}2027-02-08,receive,diesel,7\n"), "--source-by columns").unwrap();
+    node.import_file(file, "--changed-rows skip").unwrap();
+    node.set_date("2027-02-11");
+    node.assert_booked(&format!("{file}2027-02-11,receive,kerosene,70\n"), "", &["receive kerosene 70"]);
+}
+
+#[test]
+fn a_stocktake_sheet_may_have_a_lot_named_total_and_an_escaped_depot_name() {
+    let mut options = create_catalog_options();
+    options.catalog.as_mut().unwrap().depots[0].name = "Lake; -side".into();
+    options.depot.as_mut().unwrap().lots.push(("amoxicillin".into(), "TOTAL".parse().unwrap()));
+    let rows = [("AMX1", 5), ("AMX2", 7), ("TOTAL", 12)]
+        .map(|(lot, quantity)| json!({"item": "amoxicillin", "lot": lot, "counted": quantity, "depot": "Lake; -side"}));
+    let mut file = Vec::new();
+    SpreadsheetWriter::new(&mut file, "item,lot,counted,depot", false).unwrap().write_rows(&rows).unwrap();
+    assert_eq!(format_entries(&file, &options)[2], "count amoxicillin 12 lot=TOTAL");
+    options.depot.as_mut().unwrap().lots.pop();
+    assert_eq!(format_entries(&file, &options).len(), 2);
+}
+
+#[test]
+fn a_count_between_the_submission_and_the_outcome_of_a_scan_is_asked_about() {
+    let mut node = Node::new();
+    node.type_entry(json!({"kind": "issue", "household": 1, "item": "rice", "quantity": 5}));
+    node.submissions[0].event_minutes = Some([10 * 60, 14 * 60]);
+    let create_file = |time| format!("date,time,item,counted\n2027-02-10,{time},rice,90000\n");
+    node.clone().assert_asked(&create_file("12:00"), BOOKED, "counted_at", "");
+    for (time, expected_change) in [("09:00", -10_005), ("15:00", -10_000)] {
+        let mut node = node.clone();
+        node.import_file(&create_file(time), BOOKED).unwrap();
+        assert_eq!(node.get_change("rice"), expected_change, "{time}");
+    }
 }
 
 #[test]
@@ -378,7 +458,7 @@ fn a_subtotal_with_an_id_and_a_date_stops_only_the_import_that_would_book_it() {
     let rows =
         String::from_iter(rows.map(|(index, quantity)| format!("G{index},2027-02-09,receive,diesel,{quantity}\n")));
     let (mut node, file) = (Node::new(), format!("id,date,kind,item,qty\n{rows}"));
-    node.assert_refused(&file, "", "sums other rows");
+    node.assert_asked(&file, "", "possible_totals", "line 7");
     node.import_file(&file, "--sections").unwrap();
     node.assert_booked(&format!("{file}G7,2027-02-09,receive,diesel,1\n"), "", &["receive diesel 1"]);
 }
@@ -473,7 +553,11 @@ fn a_row_of_a_log_or_of_a_stocktake_sheet_may_equal_the_sum_of_others() {
     };
     let receipts = create_rows(|index, quantity| format!("G{index},2027-02-09,receive,diesel,{quantity}\n"));
     let counts = create_rows(|index, quantity| format!("amoxicillin,A{index},{quantity},0\n"));
-    assert_eq!(Node::with_file(&format!("id,date,kind,item,qty\n{receipts}")).get_change("diesel"), 2300);
+    let (mut node, file) = (Node::new(), format!("id,date,kind,item,qty\n{receipts}"));
+    node.assert_asked(&file, "", "possible_totals", "line 7");
+    node.import_file(&file, "--sections").unwrap();
+    node.assert_booked(&file, "", &[]);
+    assert_eq!(node.get_change("diesel"), 2300);
     for file in [format!("id,date,kind,item,qty\n{receipts}"), format!("item,lot,counted,after_sequence\n{counts}")] {
         assert_eq!(format_entries(file, &create_catalog_options()).len(), 7);
     }

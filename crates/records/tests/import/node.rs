@@ -193,9 +193,7 @@ impl Node {
     }
 
     pub fn lose_disk(&mut self) {
-        self.submissions
-            .iter_mut()
-            .for_each(|it| (it.id, it.source, it.submitted_minutes) = (String::new(), None, None));
+        self.submissions.iter_mut().for_each(|it| (it.id, it.source, it.event_minutes) = (String::new(), None, None));
         self.node_notes.clear();
     }
 
@@ -249,7 +247,7 @@ impl Node {
             date: *date,
             submitted_on: *date,
             sequence: Some(*sequence),
-            submitted_minutes: Some(self.minutes),
+            event_minutes: Some([self.minutes; 2]),
             may_predate_sources: false,
         });
         outcome
@@ -295,8 +293,8 @@ impl Node {
     #[track_caller]
     fn run_import(&mut self, file: &str, options: &str) -> Result<Plan, Stop> {
         let arguments = Arguments::parse_from(["import"].into_iter().chain(options.split_whitespace()));
-        let Arguments { ignore_other_columns, ignore_text, .. } = arguments;
-        let answers = &Answers { ignore_other_columns, ignore_text, ..arguments.answers };
+        let Arguments { ignore_other_columns, ignore_text, sections: has_sections, .. } = arguments;
+        let answers = &Answers { ignore_other_columns, ignore_text, has_sections, ..arguments.answers };
         // The user has said that the column of row numbers can be ignored.
         let has_row_numbers = file.split([',', '\n']).any(|cell| cell == "No");
         let ignored_columns = arguments.ignore_column.into_iter().chain(has_row_numbers.then(|| "No".to_owned()));

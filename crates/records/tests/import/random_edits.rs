@@ -138,6 +138,8 @@ struct World {
     node: Node,
     /// By layout, the rule that the user has stated since the node got its disk.
     rules: BTreeMap<String, &'static str>,
+    /// The layouts for which the user has stated since then that a renamed file is a version.
+    renamed_layouts: BTreeSet<String>,
     versions: Vec<Version>,
     documents: Vec<Document>,
     /// The physical events.
@@ -167,6 +169,7 @@ impl World {
             random: ChaCha8Rng::seed_from_u64(seed),
             node: Node::new().without_source_rule(),
             rules: BTreeMap::new(),
+            renamed_layouts: BTreeSet::new(),
             versions: Vec::new(),
             documents: Vec::new(),
             events: Vec::new(),
@@ -428,6 +431,11 @@ impl World {
                 }
                 // With cards and quantities as small as these, a row can look like the count and the sum of the others.
                 "error" if text.contains("sums other rows") => " --sections".to_owned(),
+                "possible_totals" => " --sections".to_owned(),
+                "second_sheet" => {
+                    assert!(self.renamed_layouts.insert(layout.clone()), "the user has answered for this layout");
+                    " --source-by date".to_owned()
+                }
                 "changed_rows" if BTreeSet::from_iter(sequences) == wrong_sequences => {
                     " --changed-rows reverse".to_owned()
                 }
@@ -594,6 +602,7 @@ impl World {
                 self.log += "lost disk\n";
                 self.node.lose_disk();
                 self.rules.clear();
+                self.renamed_layouts.clear();
             }
             _ => self.start_next_sheet(index),
         }

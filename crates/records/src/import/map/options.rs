@@ -12,6 +12,7 @@ use crate::import::read::{
     number::{DecimalMark, GroupedCards},
     words::convert_fullwidth,
 };
+use crate::spreadsheet::unescape_formula;
 
 /// The user's options, and what is known about the ledger.
 #[derive(Clone, Debug, Default)]
@@ -79,6 +80,7 @@ impl ImportOptions {
 
     /// Returns the depot whose name is `text`.
     pub(super) fn find_depot(&self, text: &str) -> Option<NodeIndex> {
-        self.catalog.as_ref()?.find_depot(text).filter(|_| text.contains(char::is_alphabetic))
+        let catalog = self.catalog.as_ref().filter(|_| text.contains(char::is_alphabetic))?;
+        catalog.find_depot(text).or_else(|| catalog.find_depot(&unescape_formula(text)))
     }
 }

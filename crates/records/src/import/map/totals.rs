@@ -23,7 +23,7 @@ const LABEL_WORDS: &str = "total totals subtotal subtotals sum totaux totale tot
 const QUALIFIER_WORDS: &str = "grand sub sous page running carried brought balance";
 const AMBIGUOUS_TOTAL_ERROR: &str = "the row is labelled as a total or sums the rows above it, but may be an \
                                                 entry; remove the row or the label, or unmerge its cells";
-pub(crate) const UNLABELLED_TOTAL_ERROR: &str = "the row sums other rows or numbers the columns, so it may be no entry; remove it, or \
+const UNLABELLED_TOTAL_ERROR: &str = "the row sums other rows or numbers the columns, so it may be no entry; remove it, or \
                                       pass --sections if it is one";
 /// An entry often equals the sum of fewer rows, so that alone raises no doubt.
 const MIN_SUMMED_ROW_COUNT: usize = 5;
@@ -48,8 +48,6 @@ struct Sums {
     row_count: usize,
     /// The number of the rows that have a figure above 0.
     nonzero_count: usize,
-    /// Whether any two of the rows have different figures.
-    has_unequal_rows: bool,
 }
 
 /// Sums over all rows (the key `None`) and over the rows of each item.
@@ -114,16 +112,13 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
             let sums = sums.flat_map(|sums| list_keys(row).filter_map(|key| sums.get(&key)));
             sums.filter(|sums| sums.equals(&figures)).map(|sums| sums.row_count).max().unwrap_or(0)
         };
-        let may_be_unlabelled_total = |is_in_log: bool| {
+        let may_be_unlabelled_total = || {
             // A total may have a number of households or persons in the place of a card.
             let card_number = header.get_cell(row, Column::Household).and_then(|text| text.parse().ok());
             let is_sum = |sums: &Sums| {
                 let has_count =
                     card_number == Some(sums.row_count) || is_last && card_number.is_some() && has_short_card;
-                // In a log, a load of five drums often follows five single drums.
-                sums.equals(&figures)
-                    && sums.nonzero_count >= if has_count { 2 } else { MIN_SUMMED_ROW_COUNT }
-                    && (!is_in_log || has_count || sums.has_unequal_rows)
+                sums.equals(&figures) && sums.nonzero_count >= if has_count { 2 } else { MIN_SUMMED_ROW_COUNT }
             };
             let mut sums =
                 [&running_sums, &section_sums].into_iter().flat_map(|it| list_keys(row).filter_map(|key| it.get(&key)));
@@ -141,8 +136,8 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
                 let is_entry =
                     header.options.has_sections || has_cell(Column::AfterSequence) || has_cell(Column::KoboId);
                 let is_in_log = !is_last && !is_first && has_cell(Column::Id) && has_cell(Column::Date);
-                let may_be_total = !is_entry && may_be_unlabelled_total(is_in_log);
-                // A log is imported again and again, so its row stops only the import that would book it.
+                let may_be_total = !is_entry && may_be_unlabelled_total();
+                // A log is imported again and again, so only the import that would book the row asks about it.
                 messages.possible_total_lines.extend((may_be_total && is_in_log).then_some(row.line));
                 (!may_be_total || is_in_log).then_some(false)
             }
@@ -213,6 +208,7 @@ fn find_label(row: &Row, header: &Header) -> Label {
     let labelled_cells = row.values().enumerate().filter(|(_, (_, value))| is_label(value, header));
     let labels = labelled_cells.map(|(value_index, (cell_index, value))| match header.cells[cell_index].role {
         Role::Excluded => Label::None,
+        Role::Field(Column::Lot, _) if is_known_lot(value, row, header) => Label::None,
         Role::Field(Column::Supplier, _) if value_index == 0 => Label::Leading,
         Role::Field(Column::Supplier, _) => Label::Weak,
         Role::Field(..) | Role::Item(_) if !has_digit(value) || value.contains(' ') => Label::InField,
@@ -233,6 +229,14 @@ fn find_label(row: &Row, header: &Header) -> Label {
             .values()
             .all(|(cell_index, _)| is_merged(cell_index) || header.list_figure_indexes().contains(&cell_index));
     labels.chain(has_only_figures.then_some(Label::Merged)).max().unwrap_or(Label::None)
+}
+
+/// Returns whether `value` in the lot column of `row` names a lot: the depot holds it, or a stocktake sheet lists it.
+fn is_known_lot(value: &str, row: &Row, header: &Header) -> bool {
+    let item = header.get_cell(row, Column::Item).and_then(|code| header.options.find_item(code));
+    let mut held_lots = header.options.depot.iter().flat_map(|depot| &depot.lots);
+    held_lots.any(|(code, lot)| item.is_some_and(|it| it.code == *code) && value.parse().is_ok_and(|it| *lot == it))
+        || header.get_cell(row, Column::AfterSequence).is_some() && header.get_cell(row, Column::ExpiresOn).is_some()
 }
 
 /// Returns whether `value` is like `Total`, `Sub-total`, `Total diesel` or `January total`, and names nothing else.
@@ -257,7 +261,6 @@ fn has_digit(value: &str) -> bool {
 
 impl Sums {
     fn add_figures(&mut self, figures: &[f64]) {
-        self.has_unequal_rows |= !self.equals(&Vec::from_iter(figures.iter().map(|it| it * self.row_count as f64)));
         self.figures.resize(figures.len(), 0.0);
         self.figures.iter_mut().zip(figures).for_each(|(sum, figure)| *sum += figure);
         self.row_count += 1;
@@ -269,7 +272,6 @@ impl Sums {
             figures: self.figures.iter().zip(figures).map(|(sum, figure)| sum - figure).collect(),
             row_count: self.row_count - 1,
             nonzero_count: self.nonzero_count.saturating_sub(1),
-            has_unequal_rows: self.has_unequal_rows,
         }
     }
 

@@ -8,11 +8,7 @@ use super::{
     history::BookedLine,
     planner::PlanInput,
 };
-use crate::import::{
-    answers::MatchingRows,
-    map::{options::DepotState, totals::UNLABELLED_TOTAL_ERROR},
-    messages::Messages,
-};
+use crate::import::{answers::MatchingRows, map::options::DepotState, messages::Messages};
 
 /// Adds an error for each such row among the open ones of `claims`.
 pub(super) fn check_new_rows(
@@ -42,8 +38,6 @@ pub(super) fn check_new_rows(
         let gap_end_date = depot.gap_end_date.filter(|end_date| row.line.date <= Some(end_date.add_days(1)));
         let error = if let Some(error) = &row.entry.waybill_error {
             error.clone()
-        } else if file.possible_total_lines.contains(&row.entry.line) {
-            UNLABELLED_TOTAL_ERROR.to_owned()
         } else if let Some(end_date) = gap_end_date.filter(|_| may_be_booked) {
             format!(
                 "the node lacks some of this depot's entries up to {end_date}, so it cannot compare the row with them; fill \

@@ -29,6 +29,8 @@ pub(crate) struct BookedLine<'a> {
     pub uuid_hash: Option<&'a str>,
     /// The files whose sources need no row for it.
     pub detached_by: Vec<&'a RowSource>,
+    /// Whether the user has stated that its omitted row will not return.
+    pub is_omitted_permanently: bool,
     /// Its sheet: a file with all its versions, which may have several names.
     pub sheet: Option<&'a str>,
 }
@@ -122,6 +124,7 @@ impl<'a> History<'a> {
                 has_row_id: false,
                 uuid_hash: None,
                 detached_by: Vec::new(),
+                is_omitted_permanently: false,
                 sheet: None,
             };
             match &submission.source {
@@ -146,12 +149,17 @@ impl<'a> History<'a> {
             find_entry(&link.entry).inspect(|&entry_index| self.apply_link(link, entry_index));
         }
         for note in notes {
+            if note.are_omissions_final {
+                let lines = self.lines.iter_mut().filter(|booked| booked.is_detached(&note.source.name));
+                lines.for_each(|booked| booked.is_omitted_permanently = true);
+            }
             for (keys, is_detached) in [(&note.detached, true), (&note.attached, false)] {
                 for (entry, line_index) in keys {
                     let Some(index) = find_entry(entry).and_then(|it| self.line_ranges[it].clone().nth(*line_index))
                     else {
                         continue;
                     };
+                    self.lines[index].is_omitted_permanently &= is_detached;
                     let sources = &mut self.lines[index].detached_by;
                     if is_detached { sources.push(&note.source) } else { sources.clear() }
                 }

@@ -30,6 +30,12 @@ pub struct ImportNote {
     pub(crate) checked_sequence: Option<u64>,
     /// No file will correct an entry without a source up to this one.
     pub(crate) final_sequence: Option<u64>,
+    /// No row will return for a line that is detached from `source` so far.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) are_omissions_final: bool,
+    /// Under the rule `date`, a file with the columns of `source` is a version of its date's sheet even if its name is new.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) allows_renaming: bool,
     /// The keys of the unread columns and text that the user has declared harmless.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) ignored_parts: Vec<String>,
@@ -71,9 +77,16 @@ impl ImportNote {
     pub fn format_parts(&self) -> Vec<String> {
         let source = RowSource { parents: Vec::new(), ..self.source.clone() };
         let base = Self { source, ..Self::default() };
-        let Self { source_by, checked_sequence, final_sequence, .. } = *self;
+        let Self { source_by, checked_sequence, final_sequence, are_omissions_final, allows_renaming, .. } = *self;
         let parts = [
-            vec![Self { source_by, checked_sequence, final_sequence, ..base.clone() }],
+            vec![Self {
+                source_by,
+                checked_sequence,
+                final_sequence,
+                are_omissions_final,
+                allows_renaming,
+                ..base.clone()
+            }],
             base.distribute_values(&self.source.parents, MAX_VALUE_COUNT, |part| &mut part.source.parents),
             base.distribute_values(&self.ignored_parts, MAX_VALUE_COUNT, |part| &mut part.ignored_parts),
             base.distribute_values(&self.links, MAX_LINK_COUNT, |part| &mut part.links),

@@ -11,10 +11,10 @@ use super::{
     history::{BookedLine, History},
     note::{EntryKey, ImportNote, Link},
     questions::{
-        ask_about_changed_rows, ask_about_matching_rows, ask_about_recounts, ask_about_unmatched_entries,
-        describe_entries, describe_pairs, list_unmatched_lines,
+        ask_about_changed_rows, ask_about_matching_rows, ask_about_possible_totals, ask_about_recounts,
+        ask_about_unmatched_entries, describe_entries, describe_pairs, list_omitted_lines, list_unmatched_lines,
     },
-    sheets::{Scope, ask_for_source, may_have_moved_figures},
+    sheets::{Scope, ask_about_second_sheet, ask_for_source, may_be_second_sheet, may_have_moved_figures},
     steps::{Step, extract_line},
     submission::{Submission, SubmissionState, get_stocktake_key},
 };
@@ -75,7 +75,7 @@ pub struct Differences {
     pub changed: Vec<String>,
     /// The entries that have lost their row.
     pub removed: Vec<String>,
-    /// The entries without a recorded source that may have lost their row.
+    /// The entries without a recorded source that may have lost their row, and the omitted ones whose rows may have returned.
     pub unmatched: Vec<String>,
 }
 
@@ -128,6 +128,11 @@ pub fn plan_import(input: PlanInput) -> Plan {
         plan.question.get_or_insert_with(|| ask_for_source(&claims, &scope, catalog));
     }
 
+    let is_renamed = may_be_second_sheet(&claims, &scope);
+    if is_renamed && answers.source_by.is_none() {
+        plan.question.get_or_insert_with(|| ask_about_second_sheet(&claims, &scope, catalog));
+    }
+
     find_matching_lines(&mut claims, &scope, depot, answers);
     plan.differences.matching = describe_pairs(&claims, |row| row.is_matching, "may be", catalog);
     if answers.matching_rows == Some(MatchingRows::Book) {
@@ -148,10 +153,13 @@ pub fn plan_import(input: PlanInput) -> Plan {
     }
     find_changed_lines(&mut claims, &scope, answers);
     let source_by = scope.rule.filter(|_| scope.rule != claims.history.get_rule(file));
-    plan.note = ImportNote { source: scope.create_file_source(), source_by, ..ImportNote::default() };
+    // A user who states the rule for a renamed file has answered for later ones.
+    let allows_renaming = is_renamed && answers.source_by.is_some();
+    plan.note = ImportNote { source: scope.create_file_source(), source_by, allows_renaming, ..ImportNote::default() };
     settle_unmatched_entries(&claims, &scope, input, &mut plan);
     settle_changed_rows(&mut claims, &scope, input, &mut plan);
     check_new_rows(&claims, input, &mut plan.messages);
+    plan.question = plan.question.or_else(|| ask_about_possible_totals(&claims, input));
     if plan.question.is_none() && plan.messages.errors.is_empty() && answers.is_newer_count != Some(true) {
         plan.question = ask_about_recounts(&claims, &scope, input);
     }
@@ -167,14 +175,22 @@ pub fn plan_import(input: PlanInput) -> Plan {
 }
 
 fn settle_unmatched_entries(claims: &Claims, scope: &Scope, input: PlanInput, plan: &mut Plan) {
-    let lines = list_unmatched_lines(claims, scope);
-    let last_sequence = lines.iter().filter_map(|it| it.submission.sequence).max();
+    let (unsourced_lines, omitted_lines) =
+        (list_unmatched_lines(claims, scope), list_omitted_lines(claims, scope, input.answers));
+    let (has_unsourced, has_omitted) = (!unsourced_lines.is_empty(), !omitted_lines.is_empty());
+    let last_sequence = unsourced_lines.iter().filter_map(|it| it.submission.sequence).max();
+    let lines = [unsourced_lines, omitted_lines].concat();
     plan.differences.unmatched = describe_entries(&lines, input.catalog);
     match input.answers.unmatched_entries {
         _ if lines.is_empty() => {}
-        None => drop(plan.question.get_or_insert_with(|| ask_about_unmatched_entries(&plan.differences.unmatched))),
+        None => {
+            let question = ask_about_unmatched_entries(&plan.differences.unmatched, has_unsourced, has_omitted);
+            plan.question.get_or_insert(question);
+        }
         Some(UnmatchedEntries::Keep) => plan.note.checked_sequence = last_sequence,
-        Some(UnmatchedEntries::Final) => plan.note.final_sequence = last_sequence,
+        Some(UnmatchedEntries::Final) => {
+            (plan.note.final_sequence, plan.note.are_omissions_final) = (last_sequence, has_omitted)
+        }
     }
 }
 

@@ -12,7 +12,10 @@ use super::{
     sheets::Scope,
     submission::describe_request,
 };
-use crate::import::{answers::create_question, messages::format_list};
+use crate::import::{
+    answers::{Answers, create_question},
+    messages::format_list,
+};
 
 /// Describes each row that passes `is_listed`, with `relation` to the entry that it has claimed.
 pub(super) fn describe_pairs(
@@ -101,10 +104,16 @@ pub(super) fn list_unmatched_lines<'c, 'a>(claims: &'c Claims<'a>, scope: &Scope
     }))
 }
 
-pub(super) fn ask_about_unmatched_entries(descriptions: &[String]) -> Question {
+/// `has_unsourced` and `has_omitted` tell whether `descriptions` has lines of [`list_unmatched_lines`] and [`list_omitted_lines`].
+pub(super) fn ask_about_unmatched_entries(descriptions: &[String], has_unsourced: bool, has_omitted: bool) -> Question {
+    let causes = [
+        (has_unsourced, "have no recorded source, because an earlier release imported them or the node lost its disk"),
+        (has_omitted, "lost their rows in an earlier version of the file, and may have returned as new rows"),
+    ];
+    let cause = Vec::from_iter(causes.into_iter().filter_map(|(applies, text)| applies.then_some(text))).join(", or ");
+    let change = if has_unsourced { "removed or corrected" } else { "corrected" };
     let text = format!(
-        "These entries have no recorded source, because an earlier release imported them or the node lost its disk:{}\nWas any \
-         of them a row of this file that has since been removed or corrected?",
+        "These entries {cause}:{}\nWas any of them a row of this file that has since been {change}?",
         format_list(descriptions.iter().cloned())
     );
     let answers = [
@@ -143,4 +152,47 @@ pub(super) fn ask_about_recounts(
         Answer::new("No, it is older or of another bin: import nothing, so that I can add up the bins", json!({})),
     ];
     (!descriptions.is_empty()).then(|| Question::new("newer_count", text, answers))
+}
+
+/// Returns the question about the new rows of a log that equal the sum of the rows above them.
+pub(super) fn ask_about_possible_totals(
+    claims: &Claims,
+    PlanInput { file, catalog, answers, .. }: PlanInput,
+) -> Option<Question> {
+    let is_in_question = |line| file.possible_total_lines.contains(&line) && !answers.has_sections;
+    let rows = claims.rows.iter().filter(|row| row.is_open() && is_in_question(row.entry.line));
+    let mut descriptions = Vec::from_iter(
+        rows.map(|row| format!("line {} ({})", row.entry.line, describe_request(&row.entry.request, catalog))),
+    );
+    descriptions.dedup();
+    let text = format!(
+        "These rows equal the sum of other rows, so they may be subtotals:{}\nDid the goods of each really move?",
+        format_list(descriptions.iter().cloned())
+    );
+    let answers = [
+        Answer::new("Yes, each is an entry", json!({"sections": null})),
+        Answer::new("No: import nothing, so that I can remove the subtotals", json!({})),
+    ];
+    (!descriptions.is_empty()).then(|| Question::new("possible_totals", text, answers))
+}
+
+/// Returns the standing lines that an earlier version of the file omitted, and that one of its new rows may correct. A row
+/// with a date after the booking of a line is another event.
+pub(super) fn list_omitted_lines<'c, 'a>(
+    claims: &'c Claims<'a>,
+    scope: &Scope,
+    answers: &Answers,
+) -> Vec<&'c BookedLine<'a>> {
+    let mut first_dates = FxHashMap::default();
+    let is_new = |row: &&RowLine| row.is_open() && !row.has_id() && !answers.new_lines.contains(&row.entry.line);
+    for RowLine { line, .. } in claims.rows.iter().filter(is_new) {
+        first_dates.entry(line.subject[0]).and_modify(|date| *date = line.date.min(*date)).or_insert(line.date);
+    }
+    Vec::from_iter(claims.iter_free_lines().rev().filter(|booked| {
+        booked.is_standing()
+            && !booked.is_omitted_permanently
+            && scope.is_in_sheets(booked)
+            && !scope.contains(booked)
+            && first_dates.get(&booked.line.subject[0]).is_some_and(|&date| date <= Some(booked.submission.date))
+    }))
 }

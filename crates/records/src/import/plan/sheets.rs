@@ -7,7 +7,12 @@ use rustc_hash::FxHashSet;
 use serde_json::json;
 use slotledger_ledger::{Answer, Catalog, Question};
 
-use super::{claims::Claims, history::BookedLine, source::SourceName, submission::get_stocktake_key};
+use super::{
+    claims::{Claims, RowLine},
+    history::BookedLine,
+    source::{RowSource, SourceName},
+    submission::get_stocktake_key,
+};
 use crate::import::{
     answers::{Answers, SourceRule},
     map::identity::{FileIdentity, has_separate_lines},
@@ -141,6 +146,41 @@ pub(super) fn may_have_moved_figures(claims: &Claims, scope: &Scope, answers: &A
         let keys = lines.filter_map(|booked| booked.submission.get_stocktake_key());
         keys.filter_map(get_stocktake_id).any(|id| stocktake_ids.contains(&id))
     }
+}
+
+/// Returns whether only the rule `date` makes a file of one date and a new name a version, and no other question would show
+/// that: it has every row of the earlier sheet, and more.
+pub(super) fn may_be_second_sheet(claims: &Claims, scope: &Scope) -> bool {
+    let (history, file) = (&claims.history, scope.file);
+    let is_in_sheets = |name: &str| history.get_sheet(name).is_some_and(|sheet| scope.sheets.contains(sheet));
+    scope.rule == Some(SourceRule::Date)
+        && !scope.is_named
+        && !claims.has_ids(file)
+        && claims.rows.is_sorted_by(|left, right| left.entry.date == right.entry.date)
+        && claims.rows.iter().any(RowLine::is_open)
+        && claims.iter_pairs().any(|(_, booked)| booked.is_standing())
+        && !claims.iter_free_lines().any(|booked| booked.is_standing() && scope.contains(booked))
+        && !history.notes.iter().any(|note| note.allows_renaming && note.source.has_columns_of(file))
+        && !history.iter_sources().any(|it| file.has_name_of(&it.file) && is_in_sheets(&it.name))
+}
+
+pub(super) fn ask_about_second_sheet(claims: &Claims, scope: &Scope, catalog: &Catalog) -> Question {
+    let (_, booked) = claims.iter_pairs().next().expect("a possible second sheet repeats a row");
+    let text = format!(
+        "This file has a new name, and repeats every row of the sheet of its date, such as {}. Is it a version of that \
+         sheet, or a second sheet whose goods moved again?",
+        booked.submission.describe(catalog)
+    );
+    let version_label = booked.source.map_or_else(|| scope.name.label.clone(), RowSource::get_label);
+    let answers = [
+        Answer::new("A version: book only its new rows", json!({"source": version_label})),
+        Answer::new("A version, as every file of a booked date is: do not ask again", json!({"source_by": "date"})),
+        Answer::new(
+            "A second sheet: book all its rows",
+            json!({"source": find_name(claims, scope.given_name, |_| false).label}),
+        ),
+    ];
+    Question::new("second_sheet", text, answers)
 }
 
 pub(super) fn ask_for_source(claims: &Claims, scope: &Scope, catalog: &Catalog) -> Question {

@@ -35,8 +35,9 @@ pub struct Submission {
     pub submitted_on: Date,
     /// Its number at the depot, once it is committed.
     pub sequence: Option<u64>,
-    /// The time of submission on the node's clock, in minutes since the valley's midnight, if that clock showed `date`.
-    pub submitted_minutes: Option<u16>,
+    /// The first and the last minute since the valley's midnight at which its goods may have moved, if it was entered live
+    /// and the node's clock showed `date`.
+    pub event_minutes: Option<[u16; 2]>,
     /// Whether a release before 0.4.0 accepted it. Of those, 0.1.0 and 0.2.0 recorded no source for an imported row.
     pub may_predate_sources: bool,
 }

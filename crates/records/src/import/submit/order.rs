@@ -91,7 +91,7 @@ struct Event<'a> {
     /// The last date on which it may have taken place.
     last_date: Date,
     time: Option<TimeOfDay>,
-    /// The time of the entry's last row, if that is later than `time`.
+    /// The time of the entry's last row, or the latest time of a live entry, if that is later than `time`.
     end_time: Option<TimeOfDay>,
     /// Its line, if the file has it.
     row_line: Option<u64>,
@@ -159,14 +159,18 @@ impl<'a> Timeline<'a> {
             for mut line in timeline.list_moved_lines(&submission.request, submission.get_stated_date()) {
                 line.date = line.date.or(is_timed.then_some(submission.date));
                 let source_time = row.map_or(submission.source.as_ref().and_then(|it| it.time), |row| row.time);
+                let live_minutes = submission.event_minutes.filter(|_| is_timed && source_time.is_none());
                 timeline.append_event(Event {
                     line,
                     entry: submission
                         .sequence
                         .map_or(EntryReference::Id(submission.id.clone()), EntryReference::Sequence),
                     last_date: line.date.unwrap_or(submission.date),
-                    time: source_time.or(submission.submitted_minutes.filter(|_| is_timed)),
-                    end_time: submission.source.as_ref().and_then(|it| it.end_time),
+                    time: source_time.or(live_minutes.map(|[first, _]| first)),
+                    end_time: live_minutes
+                        .map_or(submission.source.as_ref().and_then(|it| it.end_time), |[first, last]| {
+                            (last > first).then_some(last)
+                        }),
                     row_line: row.map(|row| row.line),
                     is_live,
                     is_correction: submission.source.as_ref().is_some_and(|source| source.is_correction),
