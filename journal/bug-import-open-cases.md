@@ -11,11 +11,32 @@ Found by models acting as testers. The tests are in `crates/records/tests/import
 
 **Cost.** One question for a second team's copy of a stocktake sheet under `--source-by id`, for a sheet that is typed late and mostly equals another, and for a late row beside a kept entry.
 
+## Questions in place of guesses
+
+The first fixes left four cases to a guess. Each is now a question, at the first moment at which the file has two readings.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A subtotal of equal rows, with an id and a date, was booked | The question `possible_totals`, for equal rows as for others. A booked row is not asked about again. | `a_row_of_a_log_or_of_a_stocktake_sheet_may_equal_the_sum_of_others` |
+| Under `--source-by date`, a second sheet with every row of the first lost those rows | The question `second_sheet`, if the name is new too. One answer holds for the layout. | `a_second_sheet_that_breaks_the_rule_and_repeats_every_row_is_not_skipped` |
+| An omitted row returned without a date and with several corrections, and was booked again | The question `unmatched_entries` lists the omitted entries of its kind, until the answer `final` | `an_omitted_row_that_returns_without_a_date_is_asked_about` |
+| A count was ordered against a scan by the scan's submission, on the host's clock | The node stores the time of each outcome. An entry has the interval from the earlier of two clocks to its outcome, and a count within it is asked about. | `a_count_between_the_submission_and_the_outcome_of_a_scan_is_asked_about`, `event_time_spans_the_wait_of_a_scan_and_the_disagreement_of_two_clocks` |
+| The product's own sheet was refused for a lot named `TOTAL`, or a depot's name with `; -` | A lot that the depot holds is no label, and a depot's name is also read without the apostrophes that the writer adds | `a_stocktake_sheet_may_have_a_lot_named_total_and_an_escaped_depot_name` |
+
+Asking about every renamed sheet that only gains rows had been built and removed before: 33 of the 500 histories of `random_edits` met it. They now meet it at most once for each layout.
+Pairing an undated row with the omitted entry, as a changed row, was rejected: a script that passes `--changed-rows skip` would drop new rows.
+The question about omitted rows first also covered a row with the date of the entry's booking. An existing test refuted that, because an export that drops yesterday's rows and adds today's met it.
+
+**Cost.** One question for a load that equals five or more single drums above it, and one for the first renamed and extended sheet of a layout. Seven bytes for each stored submission.
+
 ## What no comparison can decide
 
-**A second sheet of one date that repeats every row of the first.** Under `--source-by date`, its bytes and its new name are also those of the first sheet with a row added, which is what the user has stated such a file to be.
-Any rule treats both alike. Asking whenever a sheet of one date only gains rows under a new name was built and removed: 33 of the 500 histories of `random_edits`, whose users keep their rule, met the question.
-The same holds for a sheet that is redated and mostly rewritten, and for an undated row that returns with several corrections. Each equals a file of new events.
+**A file that breaks the user's answer.** After the user has stated that every file of a booked date is a version, a second sheet with all rows of the first has the bytes and the name of such a version.
+A sheet that is redated and mostly rewritten equals the next sheet, and a row that returns with a later date and other fields equals a new event. A subtotal of under five rows with an id, a date, a kind and an item equals an entry.
+Any rule treats both alike, so only a question about every ordinary file would find them. The expected failure is `a_redated_sheet_with_mostly_other_figures_is_not_booked_beside_the_original`.
+
+**One clock alone.** An entry of a program that sends no time of its own has only the host's. If that clock was wrong by hours and was corrected while the node was down, nothing records it.
 
 **A title in unknown words.** To the importer, a title that cancels the rows in a language that it does not know is the same as the name of a village. So it either asks about every unknown title, or about none.
 A file with a plain title must read like a clean one, which leaves printing it. Asking only about a title that is new for its columns would miss the first file, and would stop each sheet that names another village or month.
+The expected failure is `a_title_that_cancels_the_rows_in_unknown_words_stops_the_import`.

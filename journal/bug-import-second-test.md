@@ -12,4 +12,4 @@ Found by a model acting as tester, with files of its own at a cluster of four no
 | A receipt from the supplier Total was skipped because it equalled the two before it. | The supplier counted as a label. | With a kind, the row is an error. | `a_receipt_from_a_supplier_named_total_is_not_skipped_as_a_sum` |
 | A log with five receipts of 200 l and one of 1,000 l was refused. | The check for totals without a label ignored what else the row had. | It omits rows of a stocktake sheet or of KoboToolbox, and inner rows with an id and a date. | `a_row_of_a_log_or_of_a_stocktake_sheet_may_equal_the_sum_of_others` |
 
-The last fix has a cost: a subtotal without any label that has an id and a date of its own is booked if the rows that it sums are all equal. See [the later fix](bug-import-open-cases.md).
+The last fix has a cost: a subtotal without any label that has an id and a date of its own was booked. See [the later fix](bug-import-open-cases.md).

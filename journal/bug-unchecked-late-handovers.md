@@ -9,6 +9,7 @@
 | The household had been split months ago | Any move ever made counted as one that the state might have lost | The state keeps the date of a household's last deleted move | `late_handover_to_a_household_that_was_split_in_an_earlier_period_is_checked` |
 
 **What remains.** The depot is silent for over three months, and the period's length changes or the household moves in or after that period. Keeping every move while any depot is silent would stretch the limit of 32 changes per family over a year in the whole valley.
+The expected failure is `handover_that_is_booked_months_after_a_change_of_the_period_is_checked`.
 
 **Cost.** The households of a depot that never returns keep up to a year of collections, instead of one or two periods. One date for each household that has moved.
 

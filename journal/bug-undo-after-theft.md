@@ -43,12 +43,21 @@ If the household has collected again meanwhile, the excess is deferred like that
 The records could not join the undo log, which evicts the oldest: the thief's own entries would flush them. A depot keeps its *first* 512 of 31 days instead, and beyond those only the reversals of entries that precede the 512th.
 Every honest entry does, unless the depot's staff have filled the table before the theft.
 
-**What remains.** A depot with over 512 honest reversals in 31 days, and a reversed registration, split or merge, which gives no second ration and is entered again by hand.
+A reversed registration, split or merge leaves a record too. The undoing makes the change again as a provisional one, in the reverse order of the reversals, since a later change may rest on an earlier one.
+It skips a change whose household another depot has changed since, because that depot has seen the persons. The repeated move has the date of the undoing, and a second record keeps its entry's date, or a repeated `undo-depots --since` would undo it.
+The tests are `undoing_repeats_the_changes_of_members_that_the_thief_has_reversed` and `undoing_does_not_repeat_a_split_that_another_depot_has_made_again`.
+
+A model acting as tester named too late an entry first, so that the thief's reversal of a false issue was undone. A second undoing with the right number then skipped that issue, whose undo record said "reversed".
+The state now keeps what an undoing has charged again, under the issue's number (`second_undoing_refunds_an_issue_whose_reversal_the_first_has_undone`).
+
+**What remains.** A depot with over 512 honest reversals in 31 days (`undoing_charges_an_issue_that_followed_hundreds_of_honest_reversals`). The state does not know when a theft began, so a bounded table either fills before it or can be flushed during it.
+Rejecting a reversal for which there is no room would stop the correction of a large tally sheet for a month. The list of honest issues still has to fit a proposal (`undoing_by_entry_number_spares_any_number_of_honest_issues`).
 
 ## A scheduled undoing that the ledger drops
 
 The reports replay the register without collections, so they applied an `undo-depots` that the ledger had dropped because its date split a sum. The replay now omits an undoing whose result is an error.
-The ledger keeps only 256 results, so rule version 5 also records each dropped undoing for good. One that an earlier version dropped is still applied once 256 operations have followed it.
+The ledger keeps only 256 results, so rule version 5 also records each dropped undoing for good. It records one that an earlier version dropped when it overwrites that result.
+If the earlier version has overwritten it too, no state has the fact, and only a replay of every collection would find it (`reports_do_not_apply_a_dropped_undoing_whose_result_rule_version_4_has_overwritten`).
 
 **Tests.** `undoing_by_entry_number_spares_the_honest_entries_of_that_date`, `exceptions_name_the_replacements_that_were_undone_by_entry_number`,
 `eviction_is_proposed_although_its_further_operation_would_be_dropped`, `undoing_by_entry_number_reaches_beyond_2000_entries`, `undoing_by_entry_number_spares_the_honest_issues_before_a_long_theft` (real processes),

@@ -19,8 +19,10 @@ The threshold is in bytes because large baskets shorten the log. It was 100 entr
 A second tester found that the cancellation of a scan which a tally row had replaced freed the allowance for a second scan of that card, whose verdict was "hand over".
 A scan whose goods were given is therefore never cancelled. Its row is refused anyway if the withdrawal would come too late (`second_scan_is_rejected_although_a_distant_row_replaces_the_first`).
 
-**Still open.** The scan may have committed as the outage began, without its node's knowledge. `distant_withdrawal_reverses_a_scan_that_committed_as_the_outage_began` is the expected failure.
-A scan is not cancelled either if a count of its item lies before the withdrawal, because another outcome of the scan could get that count rejected.
+The scan may have committed as the outage began, without its node's knowledge. It is not cancelled either if a count of its item lies before the withdrawal, because another outcome of the scan could get that count rejected.
+So from rule version 5, the last 32 scans that offline entries evict from the undo log stay reversible, in about 1 kB for each depot (`distant_withdrawal_reverses_a_scan_that_committed_as_the_outage_began`).
+
+**Still open.** Entries that are not of the offline counter, such as an import of over 2,000 rows during a stall, evict the scan for good. The ledger cannot tell those from a busy day, so that is the general limit on reversals, which `entry_of_any_age_is_reversible` shows.
 
 ## In a checkpoint's gap
 

@@ -163,6 +163,11 @@ impl EncodedEntry {
         self.get_facts().count.is_some_and(|count| !count.has_unbooked_documents)
     }
 
+    /// Returns whether [`Self::includes_entry`] may depend on the generated entries.
+    pub fn has_pending_cut_off(&self) -> bool {
+        self.get_facts().count.and_then(|count| count.cut_off).is_some_and(|it| it.first_pending_sequence.is_some())
+    }
+
     /// Returns whether this count includes the earlier client entry `sequence` of its depot. `count_generated` returns
     /// the number of entries in a range of sequence numbers that the depot's node generated.
     pub fn includes_entry(&self, sequence: u64, count_generated: impl Fn(std::ops::Range<u64>) -> u64) -> bool {

@@ -173,6 +173,7 @@ pub enum Rejection {
     OfflineTagTooOld,
     NothingToWithdraw,
     LoadAtDepartedDepot(NodeIndex),
+    TooManyDepotLots(usize),
 }
 
 impl Rejection {

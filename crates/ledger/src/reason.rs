@@ -70,6 +70,7 @@ impl Rejection {
             Self::TooManyRequests(limit) => {
                 format!("the depot has {limit} open requests for stock; a supervisor must withdraw one")
             }
+            Self::TooManyDepotLots(limit) => format!("a depot holds at most {limit} lots beyond two of each item"),
             Self::TooManyLots(limit) => format!("a depot holds at most {limit} lots of one item"),
             Self::NotReversible(sequence) => format!(
                 "entry {sequence} of this depot cannot be reversed: it is too old, was not applied, \

@@ -354,6 +354,38 @@ fn late_document_follows_a_count_of_its_day_that_had_other_unbooked_documents() 
 }
 
 #[test]
+#[should_panic(expected = "known bug: the ledger has forgotten a count with unbooked documents")]
+fn late_document_is_ordered_against_a_count_of_its_day_that_many_incomplete_ones_have_followed() {
+    let (mut chain, receipt) = create_chain_with_late_delivery(true);
+    let mut count = create_count(OPENING_DIESEL + 400);
+    count["has_unbooked_documents"] = true.into();
+    for day_count in 1..=34 {
+        chain.append_date("2025-02-07".parse::<slotledger_ledger::Date>().unwrap().add_days(day_count));
+        chain.apply_request(0, "Bao", count.clone());
+    }
+    let (request, history) = (serde_json::from_value(receipt).unwrap(), chain.history.as_ref().unwrap());
+    let result = QueuePreview::new(chain.ledger(), 0).prepare_entry(&request, &history[..]);
+    let is_asked = matches!(result, Err(PrepareError::Question(question)) if question.text.contains("of 31 January"));
+    assert!(is_asked, "known bug: the ledger has forgotten a count with unbooked documents");
+}
+
+#[test]
+fn reversal_corrects_no_count_whose_cut_off_precedes_its_target() {
+    let mut chain = Chain::new(Vec::new(), &create_genesis(4, Vec::new()));
+    chain.history = Some(Vec::new());
+    chain.append_date("2025-01-31".parse().unwrap());
+    let mut count = create_count(OPENING_DIESEL);
+    count["after_sequence"] = (chain.ledger().get_next_sequence(0) - 1).into();
+    let write_off = json!({"kind": "write_off", "item": "diesel", "quantity": 3000, "occurred_on": "now"});
+    let sequence = chain.apply_prepared_request(write_off);
+    chain.apply_prepared_request(count);
+    chain.append_date("2025-02-07".parse().unwrap());
+    chain.apply_prepared_request(create_count(OPENING_DIESEL));
+    chain.apply_prepared_request(json!({"kind": "reverse", "target_sequence": sequence, "is_counted": true}));
+    assert_eq!(list_adjusted_figures(chain), ["0,20000"; 3]);
+}
+
+#[test]
 fn reversal_of_a_late_document_corrects_the_same_count() {
     for has_unbooked_documents in [false, true] {
         let (mut chain, mut receipt) = create_chain_with_late_delivery(has_unbooked_documents);

@@ -639,36 +639,50 @@ fn handover_counts_the_persons_of_its_position_among_the_splits() {
     }
 }
 
+/// The ledger drops a scheduled undoing under `rule_version`. `operation_counts` operations follow before and after the
+/// upgrade to the latest rules. Returns whether the reports apply the undoing.
+fn is_dropped_undoing_reported(rule_version: u32, operation_counts: [usize; 2]) -> bool {
+    let (mut chain, since) = (create_chain(rule_version), parse_date("2025-01-02"));
+    [7, 17].into_iter().for_each(|card| chain.append_operation(create_registration(card, 4, None)));
+    // So many collections are summed, and `since` splits a sum.
+    for date in [since.subtract_days(1), since] {
+        chain.append_date(date);
+        for depot in (0..2).cycle().take(if date < since { 2 } else { 100 }) {
+            chain.apply_request(depot, "bao", json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 17}));
+        }
+    }
+    chain.append_date(since.add_days(1));
+    chain.apply_request(0, "bao", json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 17}));
+    chain.apply_request(0, "bao", json!({"kind": "replace_card", "household": 7, "new_card": 8}));
+    chain.append_proposal(Operation::UndoDepots { depots: vec![0], since }, chain.ledger().height() + 3);
+    chain.apply_request(1, "bao", json!({"kind": "receive", "item": "rice", "quantity": 1}));
+    let error = chain.ledger().get_admin_view().results.pop().unwrap().error.unwrap();
+    assert!(error.contains("only as a sum"), "{error}");
+    (0..operation_counts[0]).for_each(|_| chain.append_operation(Operation::SetRegisterRequired(true)));
+    if operation_counts[1] > 0 {
+        let announcement = EncodedEntry::announce_rule_version(RULE_VERSION as u8);
+        chain.append_entries((0..4).map(|depot| (depot, announcement.clone())).collect(), true);
+        (0..operation_counts[1]).for_each(|_| chain.append_operation(Operation::SetRegisterRequired(true)));
+        assert_eq!(chain.ledger().rule_version(), RULE_VERSION);
+    }
+    let rows = list_exceptions(&open_archive(chain), "2025-01".parse().unwrap());
+    let rows = rows.iter().filter(|row| row.exception != ExceptionKind::Operation);
+    let actual = Vec::from_iter(rows.map(|row| (row.exception, row.reversed_by_operation)));
+    actual != [(ExceptionKind::CardReplacement, None)]
+}
+
 #[test]
 fn reports_do_not_apply_a_scheduled_undoing_that_the_ledger_has_dropped() {
     // The ledger keeps the results of 256 operations.
-    for (rule_version, later_operation_count) in [(4, 0), (RULE_VERSION, 257)] {
-        let (mut chain, since) = (create_chain(rule_version), parse_date("2025-01-02"));
-        [7, 17].into_iter().for_each(|card| chain.append_operation(create_registration(card, 4, None)));
-        // So many collections are summed, and `since` splits a sum.
-        for date in [since.subtract_days(1), since] {
-            chain.append_date(date);
-            for depot in (0..2).cycle().take(if date < since { 2 } else { 100 }) {
-                chain.apply_request(
-                    depot,
-                    "bao",
-                    json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 17}),
-                );
-            }
-        }
-        chain.append_date(since.add_days(1));
-        chain.apply_request(0, "bao", json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 17}));
-        chain.apply_request(0, "bao", json!({"kind": "replace_card", "household": 7, "new_card": 8}));
-        chain.append_proposal(Operation::UndoDepots { depots: vec![0], since }, chain.ledger().height() + 3);
-        chain.apply_request(1, "bao", json!({"kind": "receive", "item": "rice", "quantity": 1}));
-        let error = chain.ledger().get_admin_view().results.pop().unwrap().error.unwrap();
-        assert!(error.contains("only as a sum"), "{error}");
-        (0..later_operation_count).for_each(|_| chain.append_operation(Operation::SetRegisterRequired(true)));
-        let rows = list_exceptions(&open_archive(chain), "2025-01".parse().unwrap());
-        let rows = rows.iter().filter(|row| row.exception != ExceptionKind::Operation);
-        let actual = Vec::from_iter(rows.map(|row| (row.exception, row.reversed_by_operation)));
-        assert_eq!(actual, [(ExceptionKind::CardReplacement, None)]);
+    for (rule_version, operation_counts) in [(4, [0, 0]), (RULE_VERSION, [257, 0]), (4, [0, 257])] {
+        assert!(!is_dropped_undoing_reported(rule_version, operation_counts), "{rule_version}, {operation_counts:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug: rule version 4 has forgotten a dropped undoing")]
+fn reports_do_not_apply_a_dropped_undoing_whose_result_rule_version_4_has_overwritten() {
+    assert!(!is_dropped_undoing_reported(4, [257, 0]), "known bug: rule version 4 has forgotten a dropped undoing");
 }
 
 #[test]

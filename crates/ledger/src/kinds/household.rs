@@ -11,8 +11,8 @@ use crate::{
     request::FindCard,
     rules::Executor,
     state::{
-        CardRecord, ChangeId, DailyChangeCount, Household, HouseholdStatus, MemberChange, Overdraws, ProvisionalChange,
-        ReopenedCard, SizeChanges, UndoRecord,
+        CardRecord, ChangeId, DailyChangeCount, Household, HouseholdStatus, MemberChange, NextChangeId, Overdraws,
+        ProvisionalChange, ReopenedCard, RestoredChange, ReversedChange, SizeChanges, UndoRecord,
     },
 };
 
@@ -172,10 +172,27 @@ impl Executor<'_> {
         if !policy.is_enabled {
             return Err(Rejection::RegistrationDisabled);
         }
+        if matches!(entry, HouseholdEntry::Register { size, .. } if size > policy.max_size) {
+            return Err(Rejection::RegistrationSizeLimit(policy.max_size));
+        }
+        let (id, change) = self.change_members(entry, self.depot_record.next_sequence)?;
+        if self.list_family_changes(change.target, self.get_change_retention_start(), true).len() > MAX_FAMILY_CHANGES {
+            return Err(Rejection::TooManyHouseholdChanges(MAX_FAMILY_CHANGES));
+        }
+        if !self.has_card_quota() {
+            return Err(Rejection::CardQuotaExceeded);
+        }
+        if self.increment_daily_change_count() > policy.daily_count {
+            return Err(Rejection::DailyRegistrationLimit(policy.daily_count));
+        }
+        self.release_card_overdraws(&change);
+        self.append_undo_record(&UndoRecord::MemberChange { id, is_undone: false });
+        Ok(())
+    }
+
+    /// Makes the provisional change of the depot's entry `sequence`, without the limits of the registration policy.
+    fn change_members(&mut self, entry: HouseholdEntry, sequence: u64) -> Result<(ChangeId, MemberChange), Rejection> {
         let (source, target, size, is_new_card) = match entry {
-            HouseholdEntry::Register { size, .. } if size > policy.max_size => {
-                return Err(Rejection::RegistrationSizeLimit(policy.max_size));
-            }
             HouseholdEntry::Register { card, size } => (None, self.open_card(card, size)?, size, true),
             HouseholdEntry::Split { source, new_card, size } => {
                 let card = self.resolve_card(source)?;
@@ -195,26 +212,49 @@ impl Executor<'_> {
                 (Some(card), self.join_household(card, new_card, size)?, size, false)
             }
         };
-        let (depot, date, epoch) = (self.depot, self.globals.date, self.settings.get_epoch());
+        let (depot, height, date, epoch) = (self.depot, self.height, self.globals.date, self.settings.get_epoch());
         let departure = source.and_then(|card| self.remove_members(card, size, target));
-        let (sequence, height) = (self.depot_record.next_sequence, self.height);
         let change = MemberChange { depot, sequence, height, date, epoch, target, size, is_new_card, departure };
         let id = self.link_change(&change);
         self.transaction.put(id, &ProvisionalChange(change));
-        if self.list_family_changes(target, self.get_change_retention_start(), true).len() > MAX_FAMILY_CHANGES {
-            return Err(Rejection::TooManyHouseholdChanges(MAX_FAMILY_CHANGES));
+        Ok((id, change))
+    }
+
+    fn release_card_overdraws(&mut self, change: &MemberChange) {
+        if change.is_new_card && self.transaction.get_size::<Overdraws>(change.target) > 0 {
+            self.release_overdraws(change.target, None, Date::default());
         }
-        if !self.has_card_quota() {
-            return Err(Rejection::CardQuotaExceeded);
+    }
+
+    /// Makes the reversed `change` again, unless its households no longer allow it or another depot has changed one of them
+    /// from `next_id` on. That depot has seen the persons.
+    pub(crate) fn restore_change(&mut self, change: &MemberChange, next_id: ChangeId) {
+        let mut other_changes = change.iter_households().flat_map(|card| self.iter_changes(card));
+        if other_changes.any(|(id, other, _)| {
+            id >= next_id && other.depot != change.depot && !other.is_undoing() && !self.is_change_withdrawn(id, &other)
+        }) {
+            return;
         }
-        if self.increment_daily_change_count() > policy.daily_count {
-            return Err(Rejection::DailyRegistrationLimit(policy.daily_count));
+        drop(other_changes);
+        let find_card = |first_card| self.find_former_holder(first_card).map_or(first_card, |(card, _)| card);
+        let (new_card, size) = (self.get_card(find_card(change.target)), change.size);
+        let entry = match change.get_source().map(find_card) {
+            None => HouseholdEntry::Register { card: new_card, size },
+            Some(source) if change.is_new_card => HouseholdEntry::Split { source, new_card, size },
+            Some(source) => HouseholdEntry::Merge { source, new_card, size: Some(size) },
+        };
+        let submitting_depot = std::mem::replace(&mut self.depot, change.depot);
+        // For known cards, it fails before its first write.
+        if let Ok((id, new_change)) = self.change_members(entry, change.sequence) {
+            self.transaction.put(id, &RestoredChange(change.date, change.epoch));
+            self.release_card_overdraws(&new_change);
         }
-        if is_new_card && self.transaction.get_size::<Overdraws>(target) > 0 {
-            self.release_overdraws(target, None, Date::default());
-        }
-        self.append_undo_record(&UndoRecord::MemberChange { id, is_undone: false });
-        Ok(())
+        self.depot = submitting_depot;
+    }
+
+    /// Returns whether the move `change` with `id` has been undone.
+    fn is_change_withdrawn(&self, id: ChangeId, change: &MemberChange) -> bool {
+        self.iter_changes(change.target).any(|(_, other, _)| other.departure.is_some_and(|it| it.undone_id == Some(id)))
     }
 
     fn get_registered_household(&self, card: CardNumber) -> Result<Household, Rejection> {
@@ -295,6 +335,8 @@ impl Executor<'_> {
             return Err(Rejection::HouseholdHasCollected(self.get_card(card)));
         }
         self.undo_change(id, &change, false);
+        let NextChangeId(next_id) = self.transaction.get(()).unwrap_or_default();
+        self.record_reversal(sequence, Some(ReversedChange::Members { change, next_id }));
         Ok(())
     }
 }

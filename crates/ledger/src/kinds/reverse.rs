@@ -81,6 +81,8 @@ impl Executor<'_> {
         if let Some(record) = self.transaction.get(id) {
             self.undo_entry(sequence, record)?;
             self.release_undo_bytes(sequence);
+        } else if let Some(handover) = self.take_evicted_scan(sequence) {
+            self.undo_handover(sequence, &handover, MovementKind::Issue)?;
         } else if self.transaction.get::<Flag>(id).is_none()
             && !self.withdraw_request(sequence)
             && !self.release_hold(sequence)

@@ -1,6 +1,9 @@
 //! The questions about a count, and the sum of the movements that follow it.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde_json::json;
 
@@ -32,6 +35,8 @@ const STOCK_MOVE_ID: u64 = FIRST_OTHER_ID - 1;
 struct Ordering {
     /// By sequence number, whether the entry precedes the count. It is `None` while that is in doubt.
     entries: BTreeMap<u64, Option<bool>>,
+    /// The results of [`find_retracted_sequence`]. Those entries precede an earlier count, whatever their time.
+    retracted_sequences: BTreeSet<u64>,
     later_change: i128,
     has_preceding_pending_entry: bool,
     has_following_pending_entry: bool,
@@ -81,7 +86,9 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         }
         if let Some(window) = &window {
             let awaited_entries = self.list_awaited_entries(line, window)?;
-            for entry in awaited_entries.iter().chain(&window.entries).chain(self.queued_entries) {
+            let entries = awaited_entries.iter().chain(&window.entries).chain(self.queued_entries);
+            ordering.retracted_sequences = entries.clone().filter_map(|it| find_retracted_sequence(it, line)).collect();
+            for entry in entries {
                 self.order_entry(line, entry, window, has_unbooked_documents, &mut ordering)?;
             }
         }
@@ -218,10 +225,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         ordering: &mut Ordering,
     ) -> Result<(), PrepareError<H::Error>> {
         let is_pending = entry.sequence >= self.committed_ledger.get_next_sequence(self.depot);
-        let (mut adjustments, movements): (Vec<_>, Vec<_>) =
-            entry.iter_movements(line).partition(|movement| movement.kind == MovementKind::CountAdjustment);
-        // No count has made the adjustment for a shortage.
-        adjustments.retain(|adjustment| !adjustment.is_reversal || movements.iter().all(|it| it.is_reversal));
+        let (adjustments, movements) = partition_movements(entry, line);
         // A pending entry that would be rejected now may still be applied in its block.
         let named_quantity = entry.entry.as_ref().and_then(|it| sum_named_quantity(&it.decode(), line));
         if movements.is_empty() && adjustments.is_empty() && !(entry.movements.is_empty() && named_quantity.is_some())
@@ -268,6 +272,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
         let ticket = entry.acceptance.map_or(0, |acceptance| acceptance.ticket);
         let order =
             listed_answer.or(order).or(self.request.find_bounded_answer(ticket)).or(self.request.get_general_answer());
+        let order = ordering.retracted_sequences.contains(&entry.sequence).then_some(true).or(order);
         ordering.entries.insert(entry.sequence, order);
         match order {
             Some(true) => ordering.has_preceding_pending_entry |= is_pending,
@@ -402,6 +407,21 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             .map(|(label, answer)| Answer::new(label, json!({"has_unbooked_documents": answer})));
         Question::new("unbooked_documents", text, answers)
     }
+}
+
+/// Returns the adjustments of counts that `entry` has made for `line`, and its other movements.
+fn partition_movements<'a>(entry: &'a PastEntry, line: &'a Line) -> (Vec<&'a Movement>, Vec<&'a Movement>) {
+    let (mut adjustments, movements): (Vec<_>, Vec<_>) =
+        entry.iter_movements(line).partition(|movement| movement.kind == MovementKind::CountAdjustment);
+    // No count has made the adjustment for a shortage.
+    adjustments.retain(|adjustment| !adjustment.is_reversal || movements.iter().all(|it| it.is_reversal));
+    (adjustments, movements)
+}
+
+/// Returns the entry that `entry` takes back, if an earlier count of `line` has already reflected that.
+fn find_retracted_sequence(entry: &PastEntry, line: &Line) -> Option<u64> {
+    let (adjustments, movements) = partition_movements(entry, line);
+    get_timing(entry, &movements).target_sequence.filter(|_| !adjustments.is_empty() && !movements.is_empty())
 }
 
 /// Returns the time of `entry`. If the node has lost the entry, only its `movements` tell.

@@ -137,7 +137,7 @@ impl Executor<'_> {
     /// A rejected operation uses its nonce too. Its signatures are in the block, so any depot could submit it again.
     pub fn consume_rejected_nonce(&mut self) {
         if let Some((result, decision)) = self.rejected_operation.take() {
-            self.transaction.put(result.nonce % RETAINED_RESULT_COUNT, &result);
+            self.put_result(&result);
             self.record_decision(&decision);
         }
     }
@@ -185,7 +185,20 @@ impl Executor<'_> {
                 None => self.transaction.delete::<DroppedUndoing>(proposal.nonce),
             }
         }
-        self.transaction.put(proposal.nonce % RETAINED_RESULT_COUNT, &self.create_result(proposal, error));
+        self.put_result(&self.create_result(proposal, error));
+    }
+
+    /// Overwrites an older result. If that is of a dropped `undo_depots`, an earlier rule version has left no other record.
+    fn put_result(&mut self, result: &OperationResult) {
+        let id = result.nonce % RETAINED_RESULT_COUNT;
+        if self.has_version_5_rules()
+            && let Some(OperationResult { nonce, operation, error: Some(_), .. }) = self.transaction.get(id)
+            && nonce != result.nonce
+            && operation == "undo_depots"
+        {
+            self.transaction.put(nonce, &DroppedUndoing);
+        }
+        self.transaction.put(id, result);
     }
 
     pub(super) fn create_result(&self, proposal: &Proposal, error: Option<AdminError>) -> OperationResult {

@@ -38,8 +38,8 @@ impl Executor<'_> {
             true => self.apply_operation(&proposal.operation)?,
             false => self.apply_signed_operation(&proposal)?,
         }
-        if proposal.operation.is_officer_change() && self.has_version_5_rules() {
-            self.drop_scheduled_officers(proposal.nonce);
+        if self.has_version_5_rules() {
+            self.drop_outdated_admissions(&proposal);
         }
         let changes_households = snapshot.is_some_and(|it| self.record_household_changes(proposal.nonce, it));
         if !is_dated && let Operation::UndoDepots { depots, since } = &proposal.operation {

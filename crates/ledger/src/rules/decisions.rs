@@ -130,15 +130,28 @@ impl Executor<'_> {
         Some(SignedBasis { is_per_household: item.is_limit_per_household })
     }
 
-    /// Drops the lists of officers that were scheduled before `nonce`, since they may have a key that it has revoked.
-    pub(super) fn drop_scheduled_officers(&mut self, nonce: u64) {
+    /// Drops the operations that were scheduled before the applied `proposal`, and may admit a key that it has revoked:
+    /// lists of officers, and the new keys and resumptions of the depots that it has changed.
+    pub(super) fn drop_outdated_admissions(&mut self, Proposal { nonce, operation, .. }: &Proposal) {
+        let members = if operation.rotation().is_some() { self.list_subjects(operation) } else { Vec::new() };
+        if !operation.is_officer_change() && members.is_empty() {
+            return;
+        }
+        let find_changed_subject = |scheduled: &Operation| match scheduled {
+            Operation::ReplaceKey { .. } | Operation::ResumeDepots { .. } => {
+                let subject = self.list_subjects(scheduled).into_iter().find(|it| members.contains(it));
+                if let Subject::Member(depot) = subject? { Some(format!("depot {depot}")) } else { None }
+            }
+            _ => (scheduled.is_officer_change() && operation.is_officer_change()).then(|| "the officers".to_owned()),
+        };
         let proposals = self.transaction.scan::<ScheduledProposal>((0, 0)..=(u64::MAX, u32::MAX));
-        let proposals =
-            proposals.filter(|(_, ScheduledProposal(it))| it.nonce < nonce && it.operation.is_officer_change());
-        for (id, ScheduledProposal(proposal)) in Vec::from_iter(proposals) {
+        let proposals = proposals.filter_map(|(id, ScheduledProposal(it))| {
+            Some((id, find_changed_subject(&it.operation).filter(|_| it.nonce < *nonce)?, it))
+        });
+        for (id, subject, proposal) in Vec::from_iter(proposals) {
             self.delete_scheduled_proposal(id);
             self.record_bundle_result(proposal.nonce, true);
-            let cause = format!("the operation with nonce {nonce} has since changed the officers");
+            let cause = format!("the operation with nonce {nonce} has since changed {subject}");
             self.record_result(&proposal, Some(create_outdated_error(cause)));
         }
     }

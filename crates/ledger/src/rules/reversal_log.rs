@@ -7,7 +7,10 @@ use slotledger_crypto::NodeIndex;
 use super::Executor;
 use crate::{
     CardNumber, Date,
-    state::{ClearedUsages, Household, Reversal, ReversalLog, ReversedChange, Usage},
+    state::{
+        Charge, ClearedUsages, Handover, Household, IssuedLine, Parcel, RestoredHandovers, Reversal, ReversalLog,
+        ReversedChange, Usage,
+    },
 };
 
 const RETENTION_DAYS: u16 = 31;
@@ -19,6 +22,13 @@ const MAX_DELETION_COUNT: usize = 2;
 
 fn get_depot_ids(depot: NodeIndex) -> RangeInclusive<(NodeIndex, u64)> {
     (depot, 0)..=(depot, u64::MAX)
+}
+
+/// Returns a handover to the household with `first_card` whose refund removes `usage`.
+fn describe_usage(first_card: CardNumber, usage: &Usage) -> Option<Handover> {
+    let charge = Charge::Usage { epoch: usage.epoch, ordinal: usage.ordinal? };
+    let line = IssuedLine { item: usage.item, parcels: vec![Parcel { lot: None, quantity: usage.quantity }], charge };
+    Some(Handover { card: Some(first_card), date: usage.collection.date, lines: vec![line] })
 }
 
 impl Executor<'_> {
@@ -70,11 +80,11 @@ impl Executor<'_> {
         &mut self,
         depot: NodeIndex,
         is_selected: impl Fn(&Self, u64, &Reversal) -> bool,
-    ) -> Vec<Reversal> {
+    ) -> Vec<(NodeIndex, Reversal)> {
         let records = self.transaction.scan::<Reversal>(get_depot_ids(depot));
         let records = Vec::from_iter(records.filter(|((_, sequence), it)| is_selected(self, *sequence, it)));
         records.iter().for_each(|&(id, _)| self.delete_reversal(id));
-        records.into_iter().rev().map(|(_, reversal)| reversal).collect()
+        records.into_iter().rev().map(|(_, reversal)| (depot, reversal)).collect()
     }
 
     fn delete_reversal(&mut self, id @ (depot, _): (NodeIndex, u64)) {
@@ -83,22 +93,29 @@ impl Executor<'_> {
     }
 
     /// Charges the usages again that `reversals` have refunded.
-    pub(super) fn restore_reversed_usages(&mut self, reversals: &[Reversal]) {
-        for reversal in reversals {
+    pub(super) fn restore_reversed_usages(&mut self, reversals: &[(NodeIndex, Reversal)]) {
+        for (depot, reversal) in reversals {
             if let ReversedChange::Usages { first_card, usages: ClearedUsages(refund), .. } = &reversal.change {
                 refund.usages.iter().for_each(|usage| self.restore_usage(*first_card, usage));
+                let handovers = Vec::from_iter(refund.usages.iter().filter_map(|it| describe_usage(*first_card, it)));
+                self.transaction.put((*depot, reversal.target_sequence), &RestoredHandovers(handovers));
             }
         }
     }
 
-    /// Makes each replacement again that `reversals` have withdrawn, unless one of its cards has changed since.
-    pub(super) fn restore_reversed_replacements(&mut self, reversals: &[Reversal]) {
-        for reversal in reversals {
-            if let ReversedChange::Replacement { old_card, replacement } = reversal.change
-                && self.get_withdrawal(replacement.new_card).is_some()
-                && self.find_former_holder(replacement.new_card).is_some_and(|(card, _)| card == old_card)
-            {
-                self.restore_replacement(old_card, replacement);
+    /// Makes each replacement and change of members again that `reversals` have withdrawn, unless one of its cards has
+    /// changed since. The latest reversal comes first, because its target may be the basis of the others.
+    pub(super) fn restore_reversed_cards(&mut self, reversals: &[(NodeIndex, Reversal)]) {
+        for (_, reversal) in reversals {
+            match reversal.change {
+                ReversedChange::Replacement { old_card, replacement }
+                    if self.get_withdrawal(replacement.new_card).is_some()
+                        && self.find_former_holder(replacement.new_card).is_some_and(|(card, _)| card == old_card) =>
+                {
+                    self.restore_replacement(old_card, replacement)
+                }
+                ReversedChange::Members { change, next_id } => self.restore_change(&change, next_id),
+                _ => {}
             }
         }
     }

@@ -5,10 +5,14 @@ use slotledger_crypto::NodeIndex;
 use super::Executor;
 use crate::{
     Amount, Date, ItemIndex, Line, LotCode, MAX_STOCK, Movement, MovementKind, Rejection,
-    state::{Lot, Parcel, RecalledLots, Stock, merge_parcels, sum_quantities},
+    state::{ExtraLotCount, Lot, Parcel, RecalledLots, Stock, merge_parcels, sum_quantities},
 };
 
 const MAX_LOTS_PER_ITEM: usize = 32;
+/// A depot may always hold this many lots of each item.
+const GUARANTEED_LOTS_PER_ITEM: usize = 2;
+/// The most lots that a depot holds beyond those.
+const MAX_EXTRA_LOTS: usize = 4096;
 
 /// The fields of a [`Movement`] that the rule determines.
 #[derive(Clone, Copy)]
@@ -109,7 +113,23 @@ impl Executor<'_> {
             return Err(Rejection::TooManyLots(max_lot_count));
         }
         self.put_stock(item, &stock);
+        let extra_count = stock.parcels.len().saturating_sub(previous_lot_count.max(GUARANTEED_LOTS_PER_ITEM));
+        if extra_count > 0 && self.has_version_5_rules() {
+            self.charge_extra_lots(extra_count, (max_lot_count / MAX_LOTS_PER_ITEM).saturating_mul(MAX_EXTRA_LOTS))?;
+        }
         Ok(())
+    }
+
+    /// Counts `new_count` lots that the depot's stock has gained, and fails if it has over `max_count` beyond the guaranteed.
+    fn charge_extra_lots(&mut self, new_count: usize, max_count: usize) -> Result<(), Rejection> {
+        let ExtraLotCount(old_count) = self.transaction.get(self.depot).unwrap_or_default();
+        let mut lot_count = old_count + new_count;
+        if lot_count > max_count {
+            let stocks = self.transaction.scan::<Stock>((self.depot, 0)..=(self.depot, ItemIndex::MAX));
+            lot_count = stocks.map(|(_, stock)| stock.parcels.len().saturating_sub(GUARANTEED_LOTS_PER_ITEM)).sum();
+        }
+        self.transaction.put(self.depot, &ExtraLotCount(lot_count));
+        if lot_count > max_count { Err(Rejection::TooManyDepotLots(max_count)) } else { Ok(()) }
     }
 
     /// Removes `line` from the depot's stock: from its lot if it names one, else from the usable lots that expire first.

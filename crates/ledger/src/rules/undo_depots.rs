@@ -9,7 +9,8 @@ use crate::{
     AdminError, CardNumber, Date, ItemIndex, KeptCollections,
     state::{
         CardRecord, Charge, DepotRecord, Handover, Household, IssuedLine, RefundedRanges, Replacement,
-        ReplacementChange, ReplacementOrigin, Reversal, ReversedChange, UndoRecord, UndoneEntries, Usage,
+        ReplacementChange, ReplacementOrigin, RestoredHandovers, Reversal, ReversedChange, UndoRecord, UndoneEntries,
+        Usage,
     },
 };
 
@@ -35,7 +36,7 @@ struct AffectedCards {
 impl Executor<'_> {
     /// Clears the collections that `depots` booked from `since` on, and returns each household to the card that it had before
     /// them. A replacement stands while another depot's replacement of the new card does, because that depot saw the household.
-    /// It also undoes their provisional changes of the register, and their reversals of earlier issues and replacements.
+    /// It also undoes their provisional changes of the register, and their reversals of earlier entries for households.
     pub(super) fn undo_depots(&mut self, depots: &[NodeIndex], since: Date) -> Result<(), AdminError> {
         let scope = Scope { depots, since };
         let mut reversals = Vec::new();
@@ -44,7 +45,7 @@ impl Executor<'_> {
                 executor.settings.correct_recorded_date(it.date, it.epoch) >= since
             }));
         }
-        reversals.retain(|reversal| self.get_target_date(reversal) < since);
+        reversals.retain(|(_, reversal)| self.get_target_date(reversal) < since);
         self.restore_reversed_usages(&reversals);
         let AffectedCards { charged_cards, mut replaced_cards, mixed_sum_card } = self.find_affected_cards(scope)?;
         let mut is_changed = self.refund_usages(scope, charged_cards, KeptQuantities::new()) || !reversals.is_empty();
@@ -64,7 +65,7 @@ impl Executor<'_> {
             return Err(AdminError::Invalid(format!("depots {depots:?} have changed no household since {since}")));
         }
         replaced_cards.into_iter().for_each(|card| self.withdraw_replacements(card));
-        self.restore_reversed_replacements(&reversals);
+        self.restore_reversed_cards(&reversals);
         Ok(())
     }
 
@@ -73,6 +74,7 @@ impl Executor<'_> {
         let (date, epoch) = match reversal.change {
             ReversedChange::Usages { booked_on, .. } => booked_on,
             ReversedChange::Replacement { replacement, .. } => (replacement.date, replacement.origin.epoch),
+            ReversedChange::Members { change, .. } => (change.date, change.epoch),
         };
         self.settings.correct_recorded_date(date, epoch)
     }
@@ -139,7 +141,7 @@ impl Executor<'_> {
         kept_collections: Option<&KeptCollections>,
     ) -> Result<(), AdminError> {
         let mut reversals = self.take_reversals(depot, |_, sequence, _| sequence >= first_sequence);
-        reversals.retain(|reversal| reversal.target_sequence < first_sequence);
+        reversals.retain(|(_, reversal)| reversal.target_sequence < first_sequence);
         self.restore_reversed_usages(&reversals);
         let end_sequence = match (self.check_undo_log_start(depot, first_sequence), kept_collections) {
             (Ok(()), _) => self.refund_logged_handovers(depot, first_sequence),
@@ -163,7 +165,7 @@ impl Executor<'_> {
         }
         self.undo_changes(changes, false);
         replaced_cards.into_iter().for_each(|card| self.withdraw_replacements(card));
-        self.restore_reversed_replacements(&reversals);
+        self.restore_reversed_cards(&reversals);
         Ok(())
     }
 
@@ -172,7 +174,13 @@ impl Executor<'_> {
         let submitting_depot = std::mem::replace(&mut self.depot, depot);
         let records = self.scan_undo_log(depot).filter(|&(it, _)| it >= first_sequence && !self.is_undone(it));
         let handovers = records.filter_map(|(sequence, record)| Some((sequence, record.into_handover()?)));
-        let handovers = Vec::from_iter(handovers.filter(|(_, handover)| handover.card.is_some()));
+        let mut handovers = Vec::from_iter(handovers.filter(|(_, handover)| handover.card.is_some()));
+        let restored_records = self.transaction.scan::<RestoredHandovers>((depot, first_sequence)..=(depot, u64::MAX));
+        for (id, RestoredHandovers(restored_handovers)) in Vec::from_iter(restored_records) {
+            self.transaction.delete::<RestoredHandovers>(id);
+            handovers.extend(restored_handovers.into_iter().map(|handover| (id.1, handover)));
+        }
+        handovers.sort_by_key(|(sequence, _)| *sequence);
         handovers.iter().rev().for_each(|(sequence, handover)| _ = self.refund_handover(*sequence, handover));
         self.depot = submitting_depot;
         handovers.last().map(|(sequence, _)| sequence + 1)

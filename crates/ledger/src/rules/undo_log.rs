@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 use super::{Executor, stock::Cause};
 use crate::{
     ItemIndex, MovementKind, Rejection,
-    state::{CountEffects, DepotRecord, Parcel, Transaction, UndoRecord},
+    state::{CountEffects, DepotRecord, EvictedScans, Handover, Parcel, Transaction, UndoRecord},
 };
 
 /// The size of one depot's undo log: about 2,000 issues.
@@ -18,6 +18,8 @@ const LEGACY_MAX_UNDO_LOG_BYTES: usize = 48 * 1024;
 const RECORD_OVERHEAD_BYTES: usize = 10;
 /// Eviction frees this much beyond the excess, so that the log's oldest leaf is not rewritten for every entry.
 const EVICTION_BYTES: usize = 1024;
+/// The length of [`EvictedScans`] beyond which it drops the oldest.
+const MAX_EVICTED_SCAN_COUNT: usize = 32;
 
 /// Returns what the undo log is charged for the [`CountEffects`] of the entry `id`.
 fn get_charged_size(transaction: &Transaction, id: (NodeIndex, u64)) -> usize {
@@ -84,10 +86,35 @@ impl Executor<'_> {
                 break;
             }
         }
+        if self.has_version_5_rules() && self.document.facts.offline_tag.is_some() {
+            self.retain_scans(&evicted_ids);
+        }
         for id in evicted_ids {
             self.transaction.delete::<UndoRecord>(id);
             delete_count_effects(&mut self.transaction, id);
         }
+    }
+
+    /// Keeps the scans among `evicted_ids` reversible. A scan that was on air when an outage began may have its withdrawal
+    /// behind any number of offline entries.
+    fn retain_scans(&mut self, evicted_ids: &[(NodeIndex, u64)]) {
+        let ids = evicted_ids.iter().filter(|&&id| self.transaction.get_size::<CountEffects>(id) == 0);
+        let new_scans = Vec::from_iter(ids.filter_map(|&id| match self.transaction.get(id)? {
+            UndoRecord::Issue(handover) | UndoRecord::Basket(handover) => handover.card.map(|_| (id.1, handover)),
+            _ => None,
+        }));
+        if !new_scans.is_empty() {
+            let EvictedScans(scans) = self.transaction.edit(self.depot);
+            scans.extend(new_scans);
+            scans.drain(..scans.len().saturating_sub(MAX_EVICTED_SCAN_COUNT));
+        }
+    }
+
+    /// Deletes and returns the depot's scan `sequence` from its [`EvictedScans`].
+    pub fn take_evicted_scan(&mut self, sequence: u64) -> Option<Handover> {
+        let EvictedScans(scans) = self.transaction.get(self.depot)?;
+        let index = scans.iter().position(|(other, _)| *other == sequence)?;
+        Some(self.transaction.edit::<EvictedScans>(self.depot).0.remove(index).1)
     }
 
     pub fn restore_stock(

@@ -46,6 +46,8 @@ pub(crate) struct DroppedUndoing;
 pub(crate) struct LivenessCheck {
     /// The members that have sent a readiness report since `start_height`.
     pub reporters: slotledger_crypto::NodeSet,
+    /// The members that had reported before `start_height`, when their number reached the quorum.
+    pub earlier_reporters: slotledger_crypto::NodeSet,
     pub start_height: u64,
 }
 

@@ -138,6 +138,11 @@ pub(crate) struct QuotaUsage {
     pub transit_parcel_count: u32,
 }
 
+/// At least the number of lots beyond the guaranteed ones that the depot with this identifier has gained under rule
+/// version 5 and still holds. Only reaching the limit recounts them, so that an issue need not write it.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ExtraLotCount(pub usize);
+
 /// The derived order is by expiry date first.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Lot {

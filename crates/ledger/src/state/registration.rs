@@ -72,6 +72,10 @@ impl MemberChange {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ProvisionalChange(pub MemberChange);
 
+/// The provisional change with this identifier repeats one of this date and epoch, whose reversal officers have undone.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RestoredChange(pub Date, pub u32);
+
 /// A confirmed, undone or undoing change with a departure. It is kept as long as the collections that precede it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct SettledChange(pub MemberChange);

@@ -135,4 +135,8 @@ define_tables! {
     ExpiredMove: CardNumber,
     LivenessCheck: (),
     IncompleteCounts: (NodeIndex, ItemIndex),
+    RestoredChange: ChangeId,
+    EvictedScans: NodeIndex,
+    ExtraLotCount: NodeIndex,
+    RestoredHandovers: (NodeIndex, u64),
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use slotledger_crypto::NodeIndex;
 
-use super::{ChangeId, ClearedUsages, Lot, Parcel, Replacement, Shipment, sum_quantities};
+use super::{ChangeId, ClearedUsages, Lot, MemberChange, Parcel, Replacement, Shipment, sum_quantities};
 use crate::{
     CardNumber, Collection, Date, DecodeError, ItemIndex,
     fields::{FieldReader, FieldWriter},
@@ -111,7 +111,22 @@ pub(crate) enum ReversedChange {
         old_card: CardNumber,
         replacement: Replacement,
     },
+    /// `next_id` is the first number that a change after the reversal can have.
+    Members {
+        change: MemberChange,
+        next_id: ChangeId,
+    },
 }
+
+/// The last issues with a card, each with its sequence number, that offline entries of the depot with this identifier have
+/// evicted from its undo log. It exists from rule version 5.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct EvictedScans(pub Vec<(u64, Handover)>);
+
+/// What officers have charged again of the issue with this depot and sequence number, by undoing its reversal. They may
+/// still find that the issue was false too.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RestoredHandovers(pub Vec<Handover>);
 
 /// Bounds the [`Reversal`] records of the depot with this identifier.
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -2,11 +2,11 @@
 
 use serde_json::json;
 use slotledger_ledger::{
-    AdminError, Beneficiary, Entry, Fragment, Issue, Line, MAX_QUANTITY, MAX_STOCK, Outcome, Receive, Rejection,
+    AdminError, Beneficiary, Entry, Fragment, Issue, Item, Line, MAX_QUANTITY, MAX_STOCK, Outcome, Receive, Rejection,
     Transfer,
 };
 
-use crate::fixture::{Fixture, count_applied, create_issue, create_lot_receive, create_reverse};
+use crate::fixture::{Fixture, count_applied, create_issue, create_lot_receive, create_parameters, create_reverse};
 
 fn create_beans_line(quantity: u64) -> Line {
     Line { item: 1, quantity, lot: None }
@@ -113,4 +113,26 @@ fn confirmation_spans_only_the_waybills_of_its_lot() {
         fixture.assert_applied(0, create_request("transfer", lot, 1));
     }
     fixture.assert_applied(1, create_request("confirm", "B", 0));
+}
+
+#[test]
+fn lots_of_a_depot_are_limited_in_all() {
+    let mut parameters = create_parameters();
+    let lot_item = parameters.catalog.items.iter().find(|item| item.is_lot_tracked).unwrap().clone();
+    let create_item = |index| Item { code: format!("drug{index}"), name: None, opening_stock: 0, ..lot_item.clone() };
+    parameters.catalog.items.extend((0..140).map(create_item));
+    let mut fixture = Fixture::from_parameters(parameters);
+    let create_receive = |index: usize| {
+        let (item, lot) = (format!("drug{}", index / 32), format!("L{}", index % 32));
+        json!({"kind": "receive", "item": item, "quantity": 1, "lot": lot, "expires_on": "2030-01-01"})
+    };
+    // Each item has 30 lots beyond the guaranteed two.
+    let lot_count = 4096 / 30 * 32 + 2 + 4096 % 30;
+    (0..lot_count).for_each(|index| _ = fixture.assert_applied(0, create_receive(index)));
+    fixture.assert_rejected(0, create_receive(lot_count), "too_many_depot_lots");
+    fixture.assert_applied(0, create_receive(139 * 32));
+    fixture.assert_applied(1, create_receive(lot_count));
+    fixture.assert_applied(0, json!({"kind": "write_off", "item": "drug0", "quantity": 1, "lot": "L0"}));
+    fixture.assert_applied(0, create_receive(lot_count));
+    fixture.assert_rejected(0, create_receive(lot_count + 1), "too_many_depot_lots");
 }

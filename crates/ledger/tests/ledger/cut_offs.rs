@@ -218,6 +218,33 @@ fn reversal_after_a_count_asks_for_exactly_the_entries_that_it_has_seen() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a needless question after many ranges")]
+fn reversal_after_a_count_of_many_ranges_asks_for_no_entry_that_it_has_not_seen() {
+    let mut valley = create_started_valley();
+    let sheet = valley.open_sheet(0);
+    let sequences = Vec::from_iter((0..40).map(|_| valley.apply_request(0, create_movement(-1))));
+    let statement = json!({"counted_sequences": Vec::from_iter(sequences.iter().step_by(2))});
+    valley.apply_request(0, merge_fields(merge_fields(create_open_count(99_980), sheet), statement));
+    let is_asked = |&sequence: &u64| valley.prepare_entry(0, &create_reverse(sequence)).is_err();
+    assert!(!sequences.iter().skip(1).step_by(2).any(is_asked), "known bug: a needless question after many ranges");
+}
+
+#[test]
+fn recount_omits_an_entry_whose_reversal_the_last_count_has_reflected() {
+    let mut valley = create_started_valley();
+    let sheet = valley.open_sheet(0);
+    let sequence = valley.apply_request(0, create_movement(5000));
+    let count = merge_fields(create_count(100_000), sheet);
+    valley.apply_request(0, merge_fields(count.clone(), json!({"counted_sequences": [sequence]})));
+    valley.apply_request(0, merge_fields(create_reverse(sequence), json!({"is_counted": true})));
+    valley.apply_request(0, create_live_movement(5000));
+    assert_eq!(valley.get_rice(0), 105_000);
+    for statement in [json!({}), json!({"is_counted": false}), json!({"uncounted_sequences": [sequence]})] {
+        assert_eq!(valley.compute_stock(0, merge_fields(count.clone(), &statement)), 105_000, "{statement}");
+    }
+}
+
+#[test]
 fn receipt_that_is_pending_during_a_count_is_not_added_again() {
     let mut valley = create_started_valley();
     let committed_cut_offs = list_cut_offs(&valley);

@@ -291,6 +291,11 @@ impl Fixture {
         }
     }
 
+    /// As [`Self::report_liveness`], for the first request and for its repetition.
+    pub fn confirm_liveness(&mut self, depots: impl IntoIterator<Item = NodeIndex> + Clone) {
+        (0..2).for_each(|_| self.report_liveness(depots.clone()));
+    }
+
     /// Commits two boot entries of each depot, because its first one is no restart.
     pub fn restart_depots(&mut self) {
         self.commit_entries(

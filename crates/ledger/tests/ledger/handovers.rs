@@ -594,3 +594,34 @@ fn paper_is_rejected_on_a_card_that_only_a_wrong_date_has_registered() {
     valley.queue_request(HOME_DEPOT, valley.create_paper_issue(3, 50, 0));
     assert_eq!(valley.commit_last_entry(HOME_DEPOT), "unregistered_card");
 }
+
+#[test]
+fn depot_that_keeps_committing_cannot_backdate_the_acceptance_of_a_late_issue() {
+    for (is_absent, expected_outcome) in [(false, "late_issue_date"), (true, "applied")] {
+        let mut valley = create_valley();
+        // A hostile depot can write any date of acceptance, which equals sending an old entry late.
+        valley.queue_request(HOME_DEPOT, valley.create_paper_issue(1, 10, 0));
+        valley.fixture.advance_days(1);
+        match is_absent {
+            true => advance_days_without_home(&mut valley, 2..=90),
+            false => valley.fixture.advance_days(89),
+        }
+        assert_eq!(valley.commit_last_entry(HOME_DEPOT), expected_outcome);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a handover is not checked after a change of the period")]
+fn handover_that_is_booked_months_after_a_change_of_the_period_is_checked() {
+    let mut valley = create_valley();
+    valley.enable_offline_counter("any_depot");
+    valley.queue_offline_issue(0, create_issue(2, 100));
+    valley.apply_request(OTHER_DEPOT, create_issue(2, 100));
+    advance_days_without_home(&mut valley, 1..=200);
+    valley.fixture.apply_operation(json!({"update": {"set_ration": {"item": "rice", "period_days": 15}}}));
+    let markers = list_markers(&valley.commit_queue(HOME_DEPOT));
+    assert!(
+        !markers.contains(&MovementKind::UncheckedAllowance),
+        "known bug: a handover is not checked after a change of the period"
+    );
+}

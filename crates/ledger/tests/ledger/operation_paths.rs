@@ -53,7 +53,7 @@ impl Fixture {
                 while self.ledger.height() < bundle.effective_height {
                     self.commit_entries([]);
                 }
-                self.report_liveness(0..7);
+                self.confirm_liveness(0..7);
                 result
             }
         };
@@ -523,6 +523,97 @@ fn scheduled_suspension_waits_with_its_bundle_for_a_running_quorum() {
     fixture.report_liveness([3]);
     assert_eq!(fixture.ledger.committee().members().len(), 7);
     fixture.report_liveness([0, 1, 2]);
+    // Depot 3 has stopped since its report, and the ledger was idle.
+    fixture.confirm_liveness([0, 1, 2, 5, 6]);
+    assert_eq!(fixture.ledger.committee().members().len(), 7);
+    fixture.report_liveness([4]);
+    assert_eq!(fixture.ledger.committee().members().len(), 7);
+    fixture.report_liveness([0, 1, 2, 4]);
     assert_eq!((fixture.ledger.committee().members().len(), fixture.ledger.get_admin_view().scheduled.len()), (5, 0));
     assert_eq!(fixture.ledger.create_readiness_report(4, Default::default()), None);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a thief's reversal after 512 honest ones")]
+fn undoing_charges_an_issue_that_followed_hundreds_of_honest_reversals() {
+    let mut fixture = create_used_ledger();
+    let start_sequence = fixture.ledger.get_next_sequence(1);
+    let requests = (0..600).flat_map(|index| [create_issue(22, 1), create_reverse(start_sequence + 2 * index)]);
+    let entries = Vec::from_iter(requests.map(|request| (1, fixture.resolve_request(request).decode())));
+    assert_eq!(crate::fixture::count_applied(&fixture.commit_entries(entries)), 1200);
+    let honest_sequence = fixture.assert_applied(1, create_issue(9, 150));
+    let first_sequence = fixture.assert_applied(1, create_reverse(honest_sequence));
+    fixture.assert_applied(1, create_issue(22, 1));
+    let [operation, _] = list_undoings(&fixture, first_sequence);
+    fixture.submit_operation(operation).unwrap();
+    assert_eq!(fixture.get_rice_allowance(9).remaining, 0, "known bug: a thief's reversal after 512 honest ones");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the honest issues of a busy date exceed a proposal")]
+fn undoing_by_entry_number_spares_any_number_of_honest_issues() {
+    let fixture = create_used_ledger();
+    let (date, rice) = (fixture.ledger.date(), fixture.ledger.catalog().find_item("rice").unwrap());
+    let cards = Vec::from_iter((0..4000).map(|index| format!("SV-0412-{index:05}").parse().unwrap()));
+    let baskets = vec![KeptBasket { issued_on: date, lines: vec![(rice, 1)], cards }];
+    let kept_collections = Some(KeptCollections { date, baskets });
+    let proposal = fixture.create_proposal(Operation::UndoEntries { depot: 1, first_sequence: 4000, kept_collections });
+    let result = fixture.sign_proposal(proposal, &[0, 1]).to_requests();
+    assert!(result.is_ok(), "known bug: the honest issues of a busy date exceed a proposal");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a set-back leaves an operation applied")]
+fn set_back_schedules_a_change_of_officers_again_that_wrong_clocks_have_applied() {
+    let mut fixture = Fixture::new();
+    let old_threshold = fixture.ledger.get_admin_view().officers.threshold;
+    let keys = [0, 1, 2].map(|index| ProvenKey::new(&create_officer_key(index))).into();
+    fixture.schedule_operation(20, json!(Operation::SetOfficers { keys, threshold: 1 }));
+    fixture.report_day(30);
+    fixture.set_day(0);
+    let threshold = fixture.ledger.get_admin_view().officers.threshold;
+    assert_eq!(threshold, old_threshold, "known bug: a set-back leaves an operation applied");
+}
+
+#[test]
+fn second_undoing_refunds_an_issue_whose_reversal_the_first_has_undone() {
+    let mut fixture = create_used_ledger();
+    let false_sequence = fixture.assert_applied(1, create_issue(9, 100));
+    let reversal_sequence = fixture.assert_applied(1, create_reverse(false_sequence));
+    fixture.assert_applied(2, create_issue(9, 20));
+    for (first_sequence, expected_remainder) in [(reversal_sequence, 30), (false_sequence, 130)] {
+        let [operation, _] = list_undoings(&fixture, first_sequence);
+        fixture.submit_operation(operation.clone()).unwrap();
+        assert!(fixture.submit_operation(operation).is_err());
+        assert_eq!(fixture.get_rice_allowance(9).remaining, expected_remainder);
+    }
+}
+
+#[test]
+fn scheduled_change_of_a_depot_returns_no_key_that_officers_have_evicted_since() {
+    let create_replacement = |fixture: &Fixture, seed| {
+        let key = ProvenKey::new(&create_key(seed));
+        let rotation = seal_link_key(&fixture.ledger.committee().replace_key(4, key.public_key).unwrap());
+        Operation::ReplaceKey { depot: 4, key, rotation }
+    };
+    for is_resumption in [false, true] {
+        let mut fixture = Fixture::new();
+        let mut operation = create_replacement(&fixture, 20);
+        if is_resumption {
+            let depots = vec![DepotWeight { depot: 4, weight: fixture.ledger.committee().get_weight(4) }];
+            fixture.suspend_depots(&[4]).unwrap();
+            let rotation = seal_link_key(&fixture.ledger.committee().resume_depots(&depots).unwrap());
+            operation = Operation::ResumeDepots { depots, rotation };
+        }
+        fixture.schedule_operation(1, json!(operation));
+        fixture.submit_operation(operation).unwrap();
+        match is_resumption {
+            true => fixture.suspend_depots(&[4]).unwrap(),
+            false => fixture.submit_operation(create_replacement(&fixture, 21)).unwrap(),
+        }
+        let expected_hash = fixture.ledger.committee().hash();
+        fixture.advance_days(1);
+        fixture.confirm_liveness(0..7);
+        assert_eq!(fixture.ledger.committee().hash(), expected_hash, "{is_resumption}");
+    }
 }

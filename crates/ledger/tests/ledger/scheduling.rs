@@ -438,7 +438,7 @@ fn wrong_date_removes_no_depot() {
     fixture
         .submit_operation(Operation::Update(Update::SetDateApplyingScheduled { date: fixture.get_date(30) }))
         .unwrap();
-    fixture.report_liveness(0..7);
+    fixture.confirm_liveness(0..7);
     assert!(!fixture.ledger.committee().members().contains(6));
     assert_eq!(fixture.ledger.get_admin_view().results.last().unwrap().operation, "set_date");
 }

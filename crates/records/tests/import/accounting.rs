@@ -325,7 +325,7 @@ fn a_second_sheet_that_breaks_the_rule_and_repeats_every_row_is_not_skipped() {
     node.clone().assert_booked(&longer_file, "", &["receive diesel 7"]);
     node = node.rename_file("second");
     node.assert_asked(&longer_file, "", "second_sheet", "entry 0");
-    assert_eq!(node.clone().import_file(&longer_file, "--source second").unwrap().steps.len(), 2);
+    assert_eq!(node.clone().import_file(&longer_file, "--source second --matching-rows book").unwrap().steps.len(), 2);
     assert_eq!(node.clone().import_file(&longer_file, "--source receipts").unwrap().steps.len(), 1);
     node.assert_booked(&longer_file, "--source-by date", &["receive diesel 7"]);
     let third_file = format!("{longer_file}2027-02-08,receive,kerosene,9\n");
@@ -351,26 +351,24 @@ fn a_title_that_cancels_the_rows_in_unknown_words_stops_the_import() {
 }
 
 #[test]
-fn an_omitted_row_that_returns_without_an_earlier_date_is_asked_about() {
-    for (date_name, old_date, new_date) in [("", "", ""), (",date", ",2027-02-08", ",2027-02-10")] {
-        let file = format!("kind,item,qty{date_name}\nreceive,rice,50{old_date}\n");
-        let mut node = Node::new();
-        node.import_file(&format!("{file}receive,diesel,7{old_date}\n"), "--source-by columns").unwrap();
-        node.import_file(&file, "--changed-rows skip").unwrap();
-        let [first_file, second_file, third_file] = [1, 2, 3].map(|row_count| {
-            let rows = ["kerosene,70", "beans,30", "oil,20"].map(|goods| format!("receive,{goods}{new_date}\n"));
-            format!("{file}{}", rows[..row_count].concat())
-        });
-        node.assert_asked(&first_file, "", "unmatched_entries", "entry 1");
-        let mut corrected_node = node.clone();
-        corrected_node.reverse_entry(1);
-        corrected_node.assert_booked(&first_file, "", &["receive kerosene 70"]);
+fn an_omitted_row_that_returns_without_a_date_is_asked_about() {
+    let file = "kind,item,qty\nreceive,rice,50\n";
+    let mut node = Node::new();
+    node.import_file(&format!("{file}receive,diesel,7\n"), "--source-by columns").unwrap();
+    node.import_file(file, "--changed-rows skip").unwrap();
+    let [first_file, second_file, third_file] = [1, 2, 3].map(|row_count| {
+        let rows = ["kerosene,70", "beans,30", "oil,20"].map(|goods| format!("receive,{goods}\n"));
+        format!("{file}{}", rows[..row_count].concat())
+    });
+    node.assert_asked(&first_file, "", "unmatched_entries", "entry 1");
+    let mut corrected_node = node.clone();
+    corrected_node.reverse_entry(1);
+    corrected_node.assert_booked(&first_file, "", &["receive kerosene 70"]);
 
-        node.assert_booked(&first_file, "--unmatched-entries keep", &["receive kerosene 70"]);
-        node.assert_asked(&second_file, "", "unmatched_entries", "entry 1");
-        node.assert_booked(&second_file, "--unmatched-entries final", &["receive beans 30"]);
-        node.assert_booked(&third_file, "", &["receive oil 20"]);
-    }
+    node.assert_booked(&first_file, "--unmatched-entries keep", &["receive kerosene 70"]);
+    node.assert_asked(&second_file, "", "unmatched_entries", "entry 1");
+    node.assert_booked(&second_file, "--unmatched-entries final", &["receive beans 30"]);
+    node.assert_booked(&third_file, "", &["receive oil 20"]);
 }
 
 #[test]

@@ -177,10 +177,9 @@ fn distant_withdrawal_takes_effect_across_a_restart_with_its_scan_on_air() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a distant withdrawal leaves a committed scan booked")]
 fn distant_withdrawal_reverses_a_scan_that_committed_as_the_outage_began() {
     let booked_quantity = withdraw_distant_scan(|world, scan_batch| _ = world.commit_block(vec![(0, scan_batch)]));
-    assert_eq!(booked_quantity, 0, "known bug: a distant withdrawal leaves a committed scan booked");
+    assert_eq!(booked_quantity, 0);
 }
 
 #[test]

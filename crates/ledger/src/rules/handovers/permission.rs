@@ -29,7 +29,7 @@ impl Executor<'_> {
     /// Counts a late issue of `date` against the officers' cap, and returns the policy that permits it: the present one,
     /// or one that officers replaced while the entry was pending.
     pub fn acquire_late_issue_permit(&mut self, date: Date) -> Result<LateIssuePolicy, Rejection> {
-        let accepted_on = self.get_acceptance_date();
+        let accepted_on = self.get_acceptance_date().map(|date| date.max(self.get_first_pending_date()));
         let last_date = accepted_on.unwrap_or(self.globals.date);
         let former_policy = self.transaction.get(()).and_then(|FormerLateIssues { policy, date, epoch }| {
             let end_date = self.settings.correct_recorded_date(date, epoch);

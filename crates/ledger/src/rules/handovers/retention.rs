@@ -34,6 +34,13 @@ impl Executor<'_> {
         }
     }
 
+    /// Returns the earliest date on which the depot can have accepted an entry that commits now. Its entries commit in
+    /// order, so one stays pending for over [`MAX_OFFLINE_DAYS`] only in an absence.
+    pub(super) fn get_first_pending_date(&self) -> Date {
+        let absence = self.transaction.get(self.depot).and_then(|record| self.find_absence(&record));
+        absence.map_or(self.globals.date, |absence| absence.start).subtract_days(MAX_OFFLINE_DAYS)
+    }
+
     /// Returns the first date of each absence of a depot that may have served persons of `household` offline.
     pub(in crate::rules) fn list_absence_dates(&self, card: CardNumber, household: &Household) -> Vec<Date> {
         if !self.has_version_5_rules() || !self.get_offline_settings().has_ever_been_enabled() {

@@ -5,7 +5,7 @@ use slotledger_crypto::NodeIndex;
 use crate::{
     MovementKind, Rejection, Withdrawal,
     rules::Executor,
-    state::{SystemEntries, UndoRecord},
+    state::{EvictedScans, SystemEntries, UndoRecord},
 };
 
 impl Executor<'_> {
@@ -26,6 +26,9 @@ impl Executor<'_> {
             Some(UndoRecord::OfflineIssue(handover)) if self.has_version_5_rules() && withdrawal.queue_index == 0 => {
                 Some(handover)
             }
+            None => (self.transaction.get(self.depot)).and_then(|EvictedScans(scans)| {
+                scans.into_iter().find_map(|(other, handover)| (other == sequence).then_some(handover))
+            }),
             _ => None,
         };
         let Some(handover) = handover else {

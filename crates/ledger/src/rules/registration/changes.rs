@@ -7,7 +7,7 @@ use crate::{
     rules::Executor,
     state::{
         ChangeAcceptance, ChangeId, ChangeLink, Departure, ExpiredMove, Household, HouseholdStatus, LastMove,
-        MemberChange, MergedHousehold, NextChangeId, ProvisionalChange, SettledChange,
+        MemberChange, MergedHousehold, NextChangeId, ProvisionalChange, RestoredChange, SettledChange,
     },
 };
 
@@ -73,6 +73,9 @@ impl Executor<'_> {
     /// Ends the provisional status of `change`.
     pub(super) fn settle_change(&mut self, id: ChangeId, change: &MemberChange) {
         self.transaction.delete::<ProvisionalChange>(id);
+        if self.transaction.get_size::<RestoredChange>(id) > 0 {
+            self.transaction.delete::<RestoredChange>(id);
+        }
         match change.departure {
             Some(_) => _ = self.transaction.put(id, &SettledChange(*change)),
             None => self.unlink_change(id, change),

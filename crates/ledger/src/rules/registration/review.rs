@@ -8,8 +8,8 @@ use crate::{
     AdminError, Card, CardNumber, ChangeReference, Date,
     rules::Executor,
     state::{
-        ChangeId, Departure, HouseholdStatus, MemberChange, MergedHousehold, ProvisionalChange, SettledChange,
-        UndoRecord,
+        ChangeId, Departure, HouseholdStatus, MemberChange, MergedHousehold, ProvisionalChange, RestoredChange,
+        SettledChange, UndoRecord,
     },
 };
 
@@ -77,7 +77,11 @@ impl Executor<'_> {
         since: Date,
     ) -> BTreeMap<ChangeId, MemberChange> {
         let changes = self.transaction.scan(0..=ChangeId::MAX).map(|(id, ProvisionalChange(change))| (id, change));
-        changes.filter(|(_, change)| depots.contains(&change.depot) && self.get_change_date(change) >= since).collect()
+        let get_entry_date = |id, change: &MemberChange| match self.transaction.get(id) {
+            Some(RestoredChange(date, epoch)) => self.settings.correct_recorded_date(date, epoch),
+            None => self.get_change_date(change),
+        };
+        changes.filter(|(id, change)| depots.contains(&change.depot) && get_entry_date(*id, change) >= since).collect()
     }
 
     /// Undoes the provisional changes that `depots` made from `since` on, and returns whether there were any.
@@ -137,7 +141,7 @@ impl Executor<'_> {
         for (id, change) in closure.into_iter().rev() {
             self.undo_change(id, &change, suspends_cards && changes.contains_key(&id));
             self.undone_changes.push(id);
-            if self.transaction.get_size::<UndoRecord>((change.depot, change.sequence)) > 0 {
+            if let Some(UndoRecord::MemberChange { .. }) = self.transaction.get((change.depot, change.sequence)) {
                 self.transaction
                     .put((change.depot, change.sequence), &UndoRecord::MemberChange { id, is_undone: true });
             }

@@ -369,3 +369,57 @@ fn split_fails_only_the_size_among_the_operations_of_a_proposal() {
         (false, 3)
     );
 }
+
+fn list_undoings(fixture: &Fixture, first_sequence: u64) -> [Operation; 2] {
+    [
+        Operation::UndoEntries { depot: 1, first_sequence, kept_collections: None },
+        Operation::UndoDepots { depots: vec![1], since: fixture.ledger.date() },
+    ]
+}
+
+#[test]
+fn undoing_repeats_the_changes_of_members_that_the_thief_has_reversed() {
+    let mut fixture = create_fixture();
+    fixture.assert_applied(0, create_issue(1, 60));
+    let requests = [
+        create_registration("N-1", 4),
+        create_split(1, 3, 2),
+        json!({"kind": "replace_card", "household": 3, "new_card": 4}),
+        create_merge(2, 4, None),
+    ];
+    let sequences = requests.map(|request| fixture.assert_applied(1, request));
+    fixture.advance_days(1);
+    let describe_register = |fixture: &Fixture| {
+        ["N-1", "1", "2", "3", "4", "9"].map(|card| {
+            let view = fixture.ledger.get_household(card.parse::<Card>().unwrap());
+            (view.status, view.size, view.home_depot, view.allowances.first().map(|it| it.remaining))
+        })
+    };
+    let (expected, first_sequence) = (describe_register(&fixture), fixture.ledger.get_next_sequence(1));
+    sequences.into_iter().rev().for_each(|sequence| _ = fixture.assert_applied(1, create_reverse(sequence)));
+    let false_sequence = fixture.assert_applied(1, create_registration(9, 5));
+    fixture.assert_applied(1, create_reverse(false_sequence));
+    fixture.assert_applied(1, create_registration("N-1", 1));
+    for operation in list_undoings(&fixture, first_sequence) {
+        let mut fixture = fixture.clone();
+        fixture.submit_operation(operation.clone()).unwrap();
+        assert!(fixture.submit_operation(operation).is_err());
+        assert_eq!(describe_register(&fixture), expected);
+        assert_eq!(fixture.ledger.iter_provisional_changes(None).count(), 3);
+    }
+}
+
+#[test]
+fn undoing_does_not_repeat_a_split_that_another_depot_has_made_again() {
+    let mut fixture = create_fixture();
+    let sequence = fixture.assert_applied(1, create_split(1, 3, 2));
+    fixture.advance_days(1);
+    let first_sequence = fixture.assert_applied(1, create_reverse(sequence));
+    fixture.assert_applied(2, create_split(1, 5, 2));
+    for operation in list_undoings(&fixture, first_sequence) {
+        let mut fixture = fixture.clone();
+        fixture.submit_operation(operation).unwrap();
+        assert_eq!([1, 5].map(|card| fixture.ledger.get_household(card).size), [4, 2]);
+        assert_eq!(fixture.ledger.iter_provisional_changes(None).count(), 1);
+    }
+}

@@ -11,7 +11,7 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use slotledger_ledger::Operation;
+use slotledger_ledger::{Date, Operation};
 
 use super::{create_merge, create_registration, create_split};
 use crate::fixture::{Fixture, create_reverse, list_seeds};
@@ -26,8 +26,10 @@ type Person = usize;
 /// A depot and a sequence number.
 type EntryId = (u16, u64);
 
+#[derive(Clone)]
 struct Change {
     id: u64,
+    date: Date,
     entry_id: EntryId,
     source: Option<u64>,
     target: u64,
@@ -44,6 +46,8 @@ struct Valley {
     issues: BTreeMap<EntryId, (usize, BTreeSet<Person>)>,
     /// The provisional changes, oldest first.
     changes: Vec<Change>,
+    /// The changes that their depots have reversed, each with the date of that reversal.
+    reversals: Vec<(Date, Change)>,
     /// Whether persons have left the register in this period, with a share that nobody else may collect.
     has_lost_persons: bool,
     applied_counts: BTreeMap<&'static str, usize>,
@@ -61,6 +65,7 @@ impl Valley {
             person_count: 0,
             issues: BTreeMap::new(),
             changes: Vec::new(),
+            reversals: Vec::new(),
             has_lost_persons: false,
             applied_counts: BTreeMap::new(),
         }
@@ -115,7 +120,15 @@ impl Valley {
         persons.truncate(if moves_all { usize::MAX } else { size.into() });
         self.move_persons(&persons, Some(target));
         let id = self.fixture.ledger.iter_provisional_changes(None).last().unwrap().change.id;
-        self.changes.push(Change { id, entry_id, source, target, persons, is_new_card: name != "merge" });
+        self.changes.push(Change {
+            id,
+            date: self.fixture.ledger.date(),
+            entry_id,
+            source,
+            target,
+            persons,
+            is_new_card: name != "merge",
+        });
     }
 
     /// Removes the changes that the ledger no longer lists as provisional, and returns them, the latest first.
@@ -132,6 +145,29 @@ impl Valley {
             members.sort_by_key(|person| !persons.contains(person));
             members.truncate(if is_new_card { usize::MAX } else { persons.len() });
             self.move_persons(&members, source);
+        }
+    }
+
+    /// Moves the persons of each change that has become provisional again. It must precede `since`, and `depot` must have
+    /// reversed it from then on.
+    fn repeat_reversed_changes(&mut self, depot: u16, since: Date) {
+        let references = self.fixture.ledger.iter_provisional_changes(None).map(|view| view.change);
+        for reference in Vec::from_iter(references.filter(|it| self.changes.iter().all(|change| change.id != it.id))) {
+            let index = self.reversals.iter().rposition(|(date, change)| {
+                (change.entry_id.0, change.target.into(), change.source.map(Into::into), change.persons.len())
+                    == (depot, reference.household, reference.source, reference.size.into())
+                    && (change.date < since && since <= *date)
+            });
+            let (_, change) = self.reversals.remove(index.expect("the thief has reversed such a change"));
+            let mut persons = match change.source {
+                Some(card) => self.households[&card].clone(),
+                None => self.create_persons(change.persons.len()),
+            };
+            persons.sort_by_key(|person| !change.persons.contains(person));
+            persons.truncate(change.persons.len());
+            self.move_persons(&persons, Some(change.target));
+            self.changes.push(Change { id: reference.id, persons, ..change });
+            *self.applied_counts.entry("repeated change").or_default() += 1;
         }
     }
 
@@ -166,10 +202,11 @@ impl Valley {
             1..=7 => self.change_household(depot, "split", Some(card), new_card),
             8..=13 => self.change_household(home_depot, "merge", Some(card), other_card),
             14..=17 => {
-                let Some(&Change { entry_id, .. }) = self.changes.iter().rev().take(3).choose(&mut self.rng) else {
-                    return;
-                };
-                self.submit_request("reversal of a change", entry_id.0, create_reverse(entry_id.1));
+                let Some(change) = self.changes.iter().rev().take(3).choose(&mut self.rng).cloned() else { return };
+                let (depot, sequence) = change.entry_id;
+                if self.submit_request("reversal of a change", depot, create_reverse(sequence)).is_some() {
+                    self.reversals.push((self.fixture.ledger.date(), change));
+                }
                 self.return_persons();
             }
             18..=20 => {
@@ -192,6 +229,7 @@ impl Valley {
                 if self.apply_operation("undo-depots", Operation::UndoDepots { depots: vec![depot], since }) {
                     self.issues.retain(|&(other, _), _| other != depot);
                     self.return_persons();
+                    self.repeat_reversed_changes(depot, since);
                 }
             }
             25 if !self.households.is_empty() => {
@@ -302,5 +340,5 @@ fn no_registered_share_is_collected_twice_or_lost() {
         valley.applied_counts.into_iter().for_each(|(name, count)| *applied_counts.entry(name).or_default() += count);
     }
     println!("{applied_counts:?}");
-    assert!(applied_counts.len() == 12 && applied_counts.values().all(|&count| count > 0), "{applied_counts:?}");
+    assert!(applied_counts.len() == 13 && applied_counts.values().all(|&count| count > 0), "{applied_counts:?}");
 }

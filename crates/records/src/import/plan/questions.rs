@@ -177,7 +177,7 @@ pub(super) fn ask_about_possible_totals(
 }
 
 /// Returns the standing lines that an earlier version of the file omitted, and that one of its new rows may correct. A row
-/// with a date after the booking of a line is another event.
+/// with a later date than a line's is another event.
 pub(super) fn list_omitted_lines<'c, 'a>(
     claims: &'c Claims<'a>,
     scope: &Scope,
@@ -193,6 +193,8 @@ pub(super) fn list_omitted_lines<'c, 'a>(
             && !booked.is_omitted_permanently
             && scope.is_in_sheets(booked)
             && !scope.contains(booked)
-            && first_dates.get(&booked.line.subject[0]).is_some_and(|&date| date <= Some(booked.submission.date))
+            && first_dates
+                .get(&booked.line.subject[0])
+                .is_some_and(|&date| date <= booked.line.date.or(Some(booked.submission.date)))
     }))
 }

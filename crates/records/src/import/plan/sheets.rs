@@ -175,10 +175,7 @@ pub(super) fn ask_about_second_sheet(claims: &Claims, scope: &Scope, catalog: &C
     let answers = [
         Answer::new("A version: book only its new rows", json!({"source": version_label})),
         Answer::new("A version, as every file of a booked date is: do not ask again", json!({"source_by": "date"})),
-        Answer::new(
-            "A second sheet: book all its rows",
-            json!({"source": find_name(claims, scope.given_name, |_| false).label}),
-        ),
+        Answer::new("A second sheet", json!({"source": find_name(claims, scope.given_name, |_| false).label})),
     ];
     Question::new("second_sheet", text, answers)
 }

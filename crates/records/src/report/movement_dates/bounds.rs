@@ -13,7 +13,7 @@ use slotledger_ledger::{
     Confirm, ConfirmLines, Entry, EntryTime, ItemIndex, LotCode, Movement, MovementKind, Return, Reverse,
 };
 
-use super::{MovementDates, MovementTime};
+use super::{MovementDates, MovementTime, is_included};
 use crate::archive::ArchiveError;
 use crate::report::scan::{CommittedEntry, EntryKey, Scanner};
 
@@ -68,12 +68,9 @@ pub(super) fn list_count_bounds(
     let mut generated_keys = Vec::from_iter(records.iter().filter(|record| record.1).map(|record| record.0));
     generated_keys.sort_unstable();
     let mut bounds = Vec::new();
-    for ((depot, sequence), _, _, candidates) in records {
-        let count_generated_before = |sequence| generated_keys.partition_point(|&key| key < (depot, sequence)) as u64;
-        let count_generated =
-            |range: Range<u64>| count_generated_before(range.end) - count_generated_before(range.start);
+    for (key, _, _, candidates) in records {
         for (movement_key, (count_key, time, count)) in candidates {
-            if !reversed_keys.contains(count_key) && count.includes_entry(sequence, count_generated) {
+            if !reversed_keys.contains(count_key) && is_included(count, key, &generated_keys) {
                 bounds.push((movement_key, time.get_predecessor()));
             }
         }

@@ -22,7 +22,7 @@ use std::{
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use slotledger_crypto::NodeIndex;
-use slotledger_ledger::{Date, Entry, EntryTime, ItemIndex, LotCode, Movement, MovementKind};
+use slotledger_ledger::{Date, EncodedEntry, Entry, EntryTime, ItemIndex, LotCode, Movement, MovementKind};
 
 use self::bounds::{MovementKey, get_movement_key, list_arrival_bounds, list_count_bounds};
 use super::{
@@ -53,7 +53,7 @@ pub(super) struct Count {
     pub sequence: u64,
     time: MovementTime,
     reversal_time: Option<EntryTime>,
-    denies_unbooked_documents: bool,
+    entry: EncodedEntry,
 }
 
 /// An entry that was reversed.
@@ -86,6 +86,8 @@ pub(super) struct MovementDates {
     targets: HashMap<EntryKey, Target>,
     /// By depot, item and lot, the counts in ledger order. It has only the items whose movements depend on a count.
     counts: FxHashMap<(NodeIndex, ItemIndex, Option<LotCode>), Vec<Count>>,
+    /// In order, the entries that the nodes of those depots have generated, if a count's cut-off depends on them.
+    generated_keys: Vec<EntryKey>,
     /// The latest time at which a movement can have happened, by the dates of later entries.
     bounds: FxHashMap<MovementKey, MovementTime>,
 }
@@ -98,6 +100,12 @@ pub(super) fn is_reclassification(entry: &CommittedEntry, movement: &Movement) -
 /// A sender's return undoes a transfer, so the reversal of that return looks like a transfer.
 pub(super) fn may_be_reversal(movement: &Movement) -> bool {
     movement.is_reversal || movement.kind == MovementKind::TransferOut
+}
+
+/// Returns whether `count` includes the earlier entry with this key. `generated_keys` are sorted.
+fn is_included(count: &EncodedEntry, (depot, sequence): EntryKey, generated_keys: &[EntryKey]) -> bool {
+    let count_generated_before = |sequence| generated_keys.partition_point(|&key| key < (depot, sequence)) as u64;
+    count.includes_entry(sequence, |range| count_generated_before(range.end) - count_generated_before(range.start))
 }
 
 impl MovementDates {
@@ -128,6 +136,7 @@ impl MovementDates {
             booking_dates: last_heights.zip(list_corrected_dates(scanner.archive)?).collect(),
             targets: HashMap::new(),
             counts: FxHashMap::default(),
+            generated_keys: Vec::new(),
             bounds: FxHashMap::default(),
         };
         dates.targets =
@@ -208,17 +217,27 @@ impl MovementDates {
                     (
                         (entry.depot, (entry.get_sequence)()),
                         self.get_stated_time(entry),
-                        Some((goods, entry.to_encoded().denies_unbooked_documents())),
+                        Some((goods, entry.to_encoded())),
                     )
                 }));
             }
         })?;
+        let depots = FxHashSet::from_iter(items.iter().map(|(depot, _)| *depot));
+        // Only a count that was prepared behind pending entries numbers them without the generated ones.
+        if records.iter().filter_map(|record| record.2.as_ref()).any(|(_, count)| count.has_pending_cut_off()) {
+            self.generated_keys = scanner.collect(0..end_index, Some(&may_have_event), |entry, keys| {
+                if depots.contains(&entry.depot) && entry.is_generated() {
+                    keys.push((entry.depot, (entry.get_sequence)()));
+                }
+            })?;
+            self.generated_keys.sort_unstable();
+        }
         let reversals = records.iter().filter(|record| record.2.is_none());
         let reversal_times = FxHashMap::from_iter(reversals.map(|(key, time, _)| (*key, time.entry_time)));
         for (key, time, goods) in records {
-            if let Some((goods, denies_unbooked_documents)) = goods {
+            if let Some((goods, entry)) = goods {
                 let reversal_time = reversal_times.get(&key).copied();
-                let count = Count { sequence: key.1, time, reversal_time, denies_unbooked_documents };
+                let count = Count { sequence: key.1, time, reversal_time, entry };
                 self.counts.entry(goods).or_default().push(count);
             }
         }
@@ -278,11 +297,14 @@ impl MovementDates {
         // Of the counts of that date, one that found every document booked precedes a document that was booked after it.
         let may_include = |count: &Count, document: &Target| {
             let index = document.find_reclassification_index(movement);
-            !count.denies_unbooked_documents
+            !count.entry.denies_unbooked_documents()
                 && index.and_then(|index| document.post_count_flags.get(index)) != Some(&true)
         };
         let may_follow = |count: &Count| match self.find_target(entry) {
-            Some(target) if target.time.entry_time < count.time.entry_time => true,
+            Some(target) if target.time.entry_time < count.time.entry_time => {
+                target.is_reclassified(movement)
+                    || entry.get_target_key().is_some_and(|key| is_included(&count.entry, key, &self.generated_keys))
+            }
             // A reversal corrects the count that its target has corrected, which by default was then the last.
             Some(target) => {
                 let last_count = counts().rfind(|count| count.time.entry_time < target.time.entry_time);
