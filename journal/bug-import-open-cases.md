@@ -13,7 +13,7 @@ Found by models acting as testers. The tests are in `crates/records/tests/import
 
 ## Questions in place of guesses
 
-The first fixes left four cases to a guess. Each is now a question, at the first moment at which the file has two readings.
+The first fixes left further cases to a guess. Where the file has two readings, `import` now asks at the first such file.
 
 | How it showed | Fix | Test |
 |---|---|---|
@@ -22,6 +22,7 @@ The first fixes left four cases to a guess. Each is now a question, at the first
 | An omitted row returned without a date and with several corrections, and was booked again | The question `unmatched_entries` lists the omitted entries of its kind, until the answer `final` | `an_omitted_row_that_returns_without_a_date_is_asked_about` |
 | A count was ordered against a scan by the scan's submission, on the host's clock | The node stores the time of each outcome. An entry has the interval from the earlier of two clocks to its outcome, and a count within it is asked about. | `a_count_between_the_submission_and_the_outcome_of_a_scan_is_asked_about`, `event_time_spans_the_wait_of_a_scan_and_the_disagreement_of_two_clocks` |
 | The product's own sheet was refused for a lot named `TOTAL`, or a depot's name with `; -` | A lot that the depot holds is no label, and a depot's name is also read without the apostrophes that the writer adds | `a_stocktake_sheet_may_have_a_lot_named_total_and_an_escaped_depot_name` |
+| A supplier or a delivery note that a later version filled in was dropped | Only an entry that this release did not import may lack those of its row | `a_supplier_or_a_reference_that_a_later_version_fills_in_is_a_change` |
 
 Asking about every renamed sheet that only gains rows had been built and removed before: 33 of the 500 histories of `random_edits` met it. They now meet it at most once for each layout.
 Pairing an undated row with the omitted entry, as a changed row, was rejected: a script that passes `--changed-rows skip` would drop new rows.

@@ -588,3 +588,19 @@ fn only_the_named_deliveries_take_a_shortage_back() {
         assert_eq!(["diesel", "kerosene"].map(|item| node.get_change(item) + 20_000), expected_stocks);
     }
 }
+
+#[test]
+fn a_supplier_or_a_reference_that_a_later_version_fills_in_is_a_change() {
+    for (id, cells) in [("R1", "MedCo,"), ("R1", ",DN-7"), ("", "MedCo,DN-7")] {
+        let create_file = |cells| format!("id,kind,item,qty,supplier,reference\n{id},receive,rice,5,{cells}\n");
+        let mut node = Node::with_file(&create_file(","));
+        node.assert_asked(&create_file(cells), "", "changed_rows", "line 2");
+        let mut kept_node = node.clone();
+        kept_node.assert_booked(&create_file(cells), "--changed-rows skip", &[]);
+        node.import_file(&create_file(cells), "--changed-rows reverse").unwrap();
+        let request = &node.submissions.last().unwrap().request;
+        assert_eq!([&request.supplier, &request.reference].map(|it| it.as_deref().unwrap_or("")).join(","), cells);
+        node.assert_booked(&create_file(cells), "", &[]);
+        assert_eq!(node.get_change("rice"), 5);
+    }
+}

@@ -39,9 +39,12 @@ impl RowLine<'_> {
         let times = self.entry.time.map(|time| time..=self.entry.end_time.unwrap_or(time));
         let has_time =
             times.zip(booked.source.and_then(|it| it.time)).is_none_or(|(times, time)| times.contains(&time));
+        // An entry from elsewhere may lack the supplier and the reference of its row.
+        let has_read_supplier = booked.source.is_some_and(|it| it.has_read_supplier);
         has_time
             && booked.iter_forms().any(|form| {
                 self.line.has_same_fields(form)
+                    && !(has_read_supplier && self.line.adds_supplier_or_reference(form))
                     && self.line.quantity == form.quantity
                     && self.may_have_date(form.date, booked)
             })

@@ -77,6 +77,12 @@ impl<'a> Line<'a> {
             && (entry.book_quantity.is_none() || is_kept(row.book_quantity.as_ref(), entry.book_quantity.as_ref()))
     }
 
+    /// Returns whether this row has a supplier or a reference that `booked` lacks.
+    pub fn adds_supplier_or_reference(&self, booked: &Self) -> bool {
+        let (row, entry) = (self.request, booked.request);
+        row.supplier.is_some() && entry.supplier.is_none() || row.reference.is_some() && entry.reference.is_none()
+    }
+
     /// Returns whether the line may move or count the goods of `count`. A line without a lot may take any.
     pub fn may_have_goods(&self, count: &Self) -> bool {
         self.subject[1] == count.subject[1] && (self.lot.is_none() || self.lot == count.lot)

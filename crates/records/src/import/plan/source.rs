@@ -49,6 +49,9 @@ pub struct RowSource {
     /// The hashes of the bins in which a count found goods.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(crate) bins: Vec<u16>,
+    /// Whether the row is a receipt whose supplier and reference were read. Releases up to 0.4.0 read neither.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_read_supplier: bool,
     /// Whether the file gave the row no id.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_derived: bool,

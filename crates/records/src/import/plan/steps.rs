@@ -75,6 +75,7 @@ impl Scope<'_> {
             time: entry.time,
             end_time: entry.end_time,
             bins: stocked_bins.take(MAX_SOURCE_BIN_COUNT).collect(),
+            has_read_supplier: entry.request.kind == EntryKind::Receive,
             is_derived: entry.identity.is_derived(),
             ..self.create_file_source()
         }
