@@ -8,7 +8,21 @@ Recorded by the project: an entry that is repeated at another depot applies twic
 An id that starts with `@N-` is accepted only by depot N, and `submit` generates such ids. The evidence travels with the
 id, so it protects raw HTTP and another state directory too. It costs no airtime.
 
-## Why other ids remain open
+A new id of another form gets 422, unless the header `Slotledger-Depot` names the depot of its first try. An id that the node has stored needs neither.
+
+| Client | Evidence of the depot |
+|---|---|
+| `submit --id` without the prefix | The node or the state directory knows the id, or the user adds `--first-try` |
+| `import`, and the library | The state directory, which binds each entry to a depot before its first try |
+| The console | One queue for each depot. Its `console-` ids need no header, so a tab that was loaded before an upgrade keeps working. |
+| An officers' operation | None is needed, since it has a nonce |
+
+Requiring only the prefix was rejected. A program that replays its ids would have had to rename them, and each renamed id is a new entry. So would every id that `import` has read from a file.
+A field in the body was rejected because earlier releases refuse unknown fields.
+
+**Cost.** A program with other ids must send the header. The manual of 0.4.0 asked for the prefix over HTTP, but two of its `submit` examples lacked it.
+
+## Why the request must name its depot
 
 An id need only be unique at its depot. So these two histories give depot 1 the same request and the same ledger:
 
@@ -18,9 +32,6 @@ An id need only be unique at its depot. So these two histories give depot 1 the 
 The second request must apply and the first must not. Ids on air would not separate them either.
 `first_tried_height` is no evidence, since all depots have the same heights. Refusing a retry that equals another depot's entry
 would refuse the second history, and would miss a first try that is still pending.
-
-The only fix is to refuse every new id without the prefix. That breaks each program that sends an id of its own choice, which the API has always allowed, so it is not done.
-The manual's examples have the prefix.
 
 ## Attempt: comparing a retry with other depots' entries
 
@@ -53,5 +64,5 @@ Without airtime no fix is possible. An id then exists only on the lost disk, and
 
 ## Tests
 
-`bound_id_is_accepted_only_at_its_depot` in `crates/node/src/tests/retries.rs`, and `generated_id_is_refused_*` in
-`tests/submit_command.rs`. The expected failures are `retry_at_another_depot_applies_once` and `retry_after_a_lost_disk_gets_its_first_result`.
+`bound_id_is_accepted_only_at_its_depot` and `retry_at_another_depot_applies_once` in `crates/node/src/tests/retries.rs`, and `*_is_refused_at_another_depot_*` in
+`tests/submit_command.rs`. The expected failure is `retry_after_a_lost_disk_gets_its_first_result`.

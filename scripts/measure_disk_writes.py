@@ -70,7 +70,7 @@ def submit_entries(nodes: list[dict[str, Any]], arguments: argparse.Namespace, d
         time.sleep(max(0, due_s - time.monotonic()))
         node = nodes[0] if random.random() < arguments.own_share else random.choice(nodes[1:])
         entry = {"kind": "issue", "item": "rice", "quantity": 1, "household": random.randrange(HOUSEHOLD_COUNT)}
-        send_request(node, "/v1/entries", {"id": random.randbytes(16).hex(), **entry})
+        send_request(node, "/v1/entries", {"id": f"@{node['index']}-{random.randbytes(16).hex()}", **entry})
     time.sleep(max(0, end_s - time.monotonic()))
 
 

@@ -60,7 +60,8 @@ class Depot:
         connection = http.client.HTTPConnection(self.url.removeprefix("http://"), timeout=60)
         try:
             method, text = ("GET", None) if body is None else ("POST", json.dumps(body))
-            connection.request(method, path, text, {"Authorization": f"Bearer {self.token}"})
+            headers = {"Authorization": f"Bearer {self.token}", "Slotledger-Depot": str(self.index)}
+            connection.request(method, path, text, headers)
             response = connection.getresponse()
             return response.status, json.loads(response.read())
         except (OSError, http.client.HTTPException, ValueError):

@@ -78,13 +78,13 @@ fn separately_configured_nodes_serve_submit_balance_and_status() {
     wait_until_ready(&Client::new(&url, token).unwrap());
     let run_client =
         |command_line: &str| run_command(directory, &format!("{command_line} --url {url} --token {token}"));
-    let first_output = expect_success(run_client("submit receive rice 20000 --id delivery"));
-    assert!(first_output.starts_with("delivery: applied at height"), "{first_output}");
-    assert_eq!(expect_success(run_client("submit receive rice 20000 --id delivery")), first_output);
-    expect_failure(run_client("submit receive rice 1 --id delivery"), "409");
+    let first_output = expect_success(run_client("submit receive rice 20000 --id @2-delivery"));
+    assert!(first_output.starts_with("@2-delivery: applied at height"), "{first_output}");
+    assert_eq!(expect_success(run_client("submit receive rice 20000 --id @2-delivery")), first_output);
+    expect_failure(run_client("submit receive rice 1 --id @2-delivery"), "409");
     let other_config = Config::load(&directory.join("depot-1/node.toml")).unwrap();
     let other_node = format!("--url http://{} --token {}", other_config.listen_address, other_config.tokens[0].token);
-    let failover_output = run_command(directory, &format!("submit receive rice 20000 --id delivery {other_node}"));
+    let failover_output = run_command(directory, &format!("submit receive rice 20000 --id @2-delivery {other_node}"));
     expect_failure(failover_output, "was first sent to depot 2");
     expect_success(run_client("status --check"));
     // A closed standard output does not turn a rejection into a success.

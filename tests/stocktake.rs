@@ -75,11 +75,11 @@ fn submit_accepts_the_options_that_its_questions_print() {
         ));
     }
     for (command_line, question_count) in [
-        ("submit count rice 900 --id a".to_owned(), 1),
-        (format!("submit receive rice 7 --occurred-on {today} --id b"), 1),
+        ("submit count rice 900 --id @0-a".to_owned(), 1),
+        (format!("submit receive rice 7 --occurred-on {today} --id @0-b"), 1),
         (
             format!(
-                "submit issue --line amoxicillin=4 --line rice=2 --recipient clinic-1 --occurred-on {today} --id c"
+                "submit issue --line amoxicillin=4 --line rice=2 --recipient clinic-1 --occurred-on {today} --id @0-c"
             ),
             2,
         ),

@@ -22,8 +22,9 @@ fn failure_after_the_node_has_the_entry_names_the_id() {
 #[test]
 fn other_spelling_of_an_entry_is_a_repeat_at_every_depot() {
     let cluster = TestCluster::start(4);
-    let submit_rice =
-        |index, quantity| cluster.run_command(index, &["submit", "receive", "rice", quantity, "--id", "a"]);
+    let submit_rice = |index, quantity| {
+        cluster.run_command(index, &["submit", "receive", "rice", quantity, "--id", "a", "--first-try"])
+    };
     let output = expect_success(submit_rice(0, "1000"));
     assert_eq!(expect_success(submit_rice(0, "40 bags")), output);
     for quantity in ["40 bags", "1 t"] {
@@ -38,7 +39,7 @@ fn other_spelling_of_an_entry_is_a_repeat_at_every_depot() {
         let output = cluster.run_command(1, &["submit", "receive", "rice", "20 bags", "--id", "b"]);
         expect_failure(output, "was first sent to depot 0");
     }
-    expect_success(cluster.run_command(1, &["submit", "receive", "diesel", "1000", "--id", "a"]));
+    expect_success(cluster.run_command(1, &["submit", "receive", "diesel", "1000", "--id", "a", "--first-try"]));
 }
 
 #[test]
@@ -58,13 +59,30 @@ fn generated_id_is_refused_at_another_depot_from_another_state_directory() {
 }
 
 #[test]
+fn id_without_a_depot_is_refused_at_another_depot_from_another_state_directory() {
+    let cluster = TestCluster::start(4);
+    let arguments = ["submit", "receive", "rice", "5", "--id", "a"];
+    let output = expect_success(cluster.run_command(0, &[&arguments[..], &["--first-try"]].concat()));
+    let other_directory = tempfile::tempdir().unwrap();
+    let repeat_entry = |index: usize| {
+        let node = &cluster.manifest().nodes[index];
+        let mut command = create_command(other_directory.path());
+        command.args(arguments).args(["--url", &node.url, "--token", &node.token]).output().unwrap()
+    };
+    for _ in 0..2 {
+        expect_failure(repeat_entry(1), "use --id \"@1-a\" or add --first-try");
+    }
+    assert_eq!(expect_success(repeat_entry(0)), output);
+}
+
+#[test]
 fn issue_whose_lot_has_expired_since_is_not_confirmed_for_the_handover() {
     let cluster = TestCluster::start(4);
     let receipt =
         json!({"kind": "receive", "item": "amoxicillin", "quantity": 9, "lot": "A", "expires_on": "2099-01-01"});
     cluster.commit_entry(0, "receipt", &receipt);
     let submit_issue =
-        || cluster.run_command(0, &["submit", "issue", "amoxicillin", "1", "--recipient", "clinic-1", "--id", "a"]);
+        || cluster.run_command(0, &["submit", "issue", "amoxicillin", "1", "--recipient", "clinic-1", "--id", "@0-a"]);
     expect_success(submit_issue());
     let correction = json!({"kind": "correct_expiry", "item": "amoxicillin", "lot": "A", "expires_on": "2025-01-01"});
     cluster.commit_entry(0, "correction", &correction);

@@ -44,7 +44,8 @@ class Transport:
                 node.url + path,
                 params=query,
                 json=body,
-                headers={"Authorization": f"Bearer {node.token}"} if is_authorized else {},
+                headers={"Slotledger-Depot": str(node.index)}
+                | ({"Authorization": f"Bearer {node.token}"} if is_authorized else {}),
                 timeout=aiohttp.ClientTimeout(total=REPLY_TIMEOUT_S + query.get("wait_s", 0)),
             ) as response:
                 exchange.reply = json.loads(await response.read())

@@ -42,8 +42,9 @@ export class ClusterNode {
   /** @type {ChildProcess | null} The process, if the test started it instead of `cluster up`. */
   #child = null;
 
-  /** @param {{url: string, token: string, pid: number, data_dir: string, command: string[]}} description */
+  /** @param {{index: number, url: string, token: string, pid: number, data_dir: string, command: string[]}} description */
   constructor(description) {
+    this.index = description.index;
     this.url = description.url;
     this.token = description.token;
     this.pid = description.pid;
@@ -58,7 +59,11 @@ export class ClusterNode {
    */
   async sendRequest(path, body) {
     const response = await fetch(`${this.url}/v1/${path}`, {
-      headers: { Authorization: `Bearer ${this.token}`, "Content-Type": "application/json" },
+      headers: {
+        Authorization: `Bearer ${this.token}`,
+        "Content-Type": "application/json",
+        "Slotledger-Depot": String(this.index),
+      },
       ...(body && { method: "POST", body: JSON.stringify(body) }),
     });
     const reply = await response.json();

@@ -101,7 +101,7 @@ impl Story {
     }
 
     fn retry_after_a_power_cut(&mut self) {
-        let command_line = "submit issue rice 7 --household 18 --id before-power-cut --json";
+        let command_line = "submit issue rice 7 --household 18 --id before-power-cut --first-try --json";
         expect_success(self.cluster.run_command_line(0, &format!("{command_line} --no-wait")));
         self.cluster.get_node_indexes().for_each(|index| self.cluster.kill_node(index).unwrap());
         self.cluster.get_node_indexes().for_each(|index| self.cluster.start_node(index).unwrap());

@@ -42,6 +42,7 @@ impl Client {
         entry: &impl Serialize,
         deadline: Instant,
     ) -> Result<EntryReply, ClientError> {
+        let depot = self.retry_until(deadline, Self::get_depot)?;
         let reply = self.retry_until(deadline, |client| match client.get_entry(id, 0)? {
             Some(reply) if !reply.is_provisional => Ok(reply),
             _ => client.post_entry(id, None, entry, 0),
@@ -51,7 +52,7 @@ impl Client {
         }
         // A repeat without the tag has taken the id. The ledger books a tag once, whichever id it has.
         let reply = self.resend_offline_entry(&format!("{id}{RESEND_SUFFIX}"), entry, deadline)?;
-        self.history.set_offline_entry(self.get_depot()?, id, None).map(|()| reply)
+        self.history.set_offline_entry(depot, id, None).map(|()| reply)
     }
 
     /// Keeps the entry of `reply` while it is an offline one without a result.

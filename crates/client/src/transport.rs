@@ -7,7 +7,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use slotledger_http_api::ProblemDocument;
+use slotledger_http_api::{DEPOT_HEADER, ProblemDocument};
 use ureq::http::{Response, StatusCode};
 use ureq::{Body, RequestBuilder};
 
@@ -57,6 +57,8 @@ impl Client {
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize, wait_s: u64) -> Result<T, ClientError> {
         let request = self.configure_request(self.agent.post(format!("{}{path}", self.url)), wait_s);
         let request = request.query_pairs(self.parameters.iter().map(|(name, value)| (name, value)));
+        // A submission has read the depot when it bound its entry in the history.
+        let request = self.depot.get().into_iter().fold(request, |request, &depot| request.header(DEPOT_HEADER, depot));
         let result = request.content_type("application/json").send(serde_json::to_vec(body)?);
         self.parse_reply(self.check_response(result)?, 0)
     }

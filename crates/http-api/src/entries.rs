@@ -7,6 +7,9 @@ use slotledger_ledger::{
 };
 use utoipa::ToSchema;
 
+/// The request header that names the depot of a submission whose id does not.
+pub const DEPOT_HEADER: &str = "Slotledger-Depot";
+
 /// Returns an entry id that only the node of `depot` accepts, so that no retry can apply at another depot.
 pub fn create_bound_id(depot: NodeIndex, name: &str) -> String {
     format!("@{depot}-{name}")

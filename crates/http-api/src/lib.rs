@@ -21,7 +21,8 @@ mod survey;
 pub use blocks::{BlockEntry, BlockReply, CommitteeChangeReply, CommitteeChanges, decode_history};
 pub use date::{DateReply, DateSource, DateStatement};
 pub use entries::{
-    Entries, EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict, create_bound_id, get_bound_depot,
+    DEPOT_HEADER, Entries, EntryMovement, EntryReply, EntryStatus, ReversedBy, Verdict, create_bound_id,
+    get_bound_depot,
 };
 pub use handover::{
     Decision, DecisionKind, Handover, HandoverCode, HandoverQuery, Handovers, LOST_DECISION_REASON,

@@ -79,15 +79,17 @@ function bindAnswersToCounts(question, { counted_sequences: counted = [], uncoun
  * @param {string} path Relative to `/v1/`.
  * @param {object} [body]
  * @param {string} [method]
+ * @param {number} [depot] The depot whose queue the request comes from.
  * @returns {Promise<{reply: any, headers: Headers}>}
  */
-async function sendRequest(token, path, body, method = body ? "POST" : "GET") {
+async function sendRequest(token, path, body, method = body ? "POST" : "GET", depot = undefined) {
   let response, reply;
   try {
     response = await fetch(`v1/${path}`, {
       headers: {
         Authorization: `Bearer ${token}`,
         "Slotledger-Client-Time": String(Date.now()),
+        ...(depot !== undefined && { "Slotledger-Depot": String(depot) }),
         ...(body && { "Content-Type": "application/json" }),
       },
       method,
@@ -314,7 +316,7 @@ export class Api {
    * @returns {Promise<any>}
    */
   async #send(path, body, method) {
-    const { reply, headers } = await sendRequest(this.#token, path, body, method);
+    const { reply, headers } = await sendRequest(this.#token, path, body, method, this.session.depot);
     const height = Number(headers.get("Slotledger-Height"));
     if (height > this.getKnownHeight()) localStorage.setItem(this.#heightKey, String(height));
     return reply;

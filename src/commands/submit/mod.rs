@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use slotledger_client::{Client, ClientError, EntryReply, EntryStatus};
-use slotledger_http_api::{Handover, HandoverCode, OfflineOutcome};
+use slotledger_http_api::{Handover, HandoverCode, OfflineOutcome, get_bound_depot};
 use slotledger_ledger::{Catalog, EntryRequest, Quantity};
 
 use self::entry_arguments::EntryArguments;
@@ -22,11 +22,12 @@ use crate::questions::answer_questions;
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
 pub struct Arguments {
-    /// The entry's name; submitting the same id again never applies the entry twice. Only depot N accepts an id that
-    /// starts with @N- [default: that prefix and random digits]
+    /// The entry's name; submitting the same id again never applies the entry twice. A new id must start with @N-,
+    /// so that only depot N accepts it [default: that prefix and random digits]
     #[arg(long)]
     id: Option<String>,
-    /// State that --id was never used with another state directory; a node that lost its disk may ask for this
+    /// State that --id was never used with another state directory; an id without @N- needs this, and a
+    /// node that lost its disk may ask for it
     #[arg(long, requires = "id")]
     first_try: bool,
     /// Return once the entry is on the node's disk, before it commits
@@ -64,15 +65,27 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let depot = catalog.find_depot(&name);
         find_counterparty(&name, depot, client.bind_counterparty(&id, &name, depot)?)
     })?;
+    let is_new_id = || {
+        anyhow::Ok(
+            !client.has_tried(&id)? && client.retry_until(deadline, |client| client.get_entry(&id, 0))?.is_none(),
+        )
+    };
     // An earlier catalog may have had the request's names and packs, and then only the node knows the outcome.
     if let Err(error) = request.normalize(&catalog)
         && request.target_id.is_none()
-        && !client.has_tried(&id)?
-        && client.retry_until(deadline, |client| client.get_entry(&id, 0))?.is_none()
+        && is_new_id()?
     {
         return Err(error.into());
     }
     check_other_depots(&client, &id, &request, &catalog)?;
+    // Only the state directory of its first try knows the depot of such an id.
+    if get_bound_depot(&id).is_none() && !arguments.first_try && is_new_id()? {
+        bail!(
+            "id {id:?} is new to this node and names no depot, so another depot may have applied it; if it was never \
+             sent elsewhere, use --id {:?} or add --first-try",
+            client.create_id(&id)?
+        );
+    }
     let mut body = arguments.answers.create_body(&request)?;
     if is_id_generated {
         print_diagnostic(format!("submitting with --id {id}; add that option if you repeat the command"));

@@ -3,15 +3,20 @@
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::json;
 use slotledger_core_api::SubmissionNumber;
-use slotledger_http_api::{EntryReply, EntryStatus, Handover, HandoverCode, Role, Verdict};
-use slotledger_ledger::EntryRequest;
-use slotledger_replica::{Admitted, Attempt, Draft, LOST_OUTCOME_REASON, StaleReason, Store, Submission, View};
+use slotledger_crypto::NodeIndex;
+use slotledger_http_api::{
+    DEPOT_HEADER, EntryReply, EntryStatus, Handover, HandoverCode, Role, Verdict, get_bound_depot,
+};
+use slotledger_ledger::{EntryKind, EntryRequest};
+use slotledger_replica::{
+    Admitted, Attempt, Draft, LOST_OUTCOME_REASON, Refusal, StaleReason, Store, Submission, View,
+};
 use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
@@ -30,12 +35,15 @@ use crate::unix_time::get_unix_time;
 
 const MAX_ID_LENGTH: usize = 256;
 const MAX_SOURCE_LENGTH: usize = 1024;
+/// Starts the ids that the console generates. It keeps one queue for each depot, so they reach no other.
+const CONSOLE_ID_PREFIX: &str = "console-";
 const MAX_WAIT: Duration = Duration::from_secs(300);
 
 /// The fields that a submission has beside those of its entry.
 #[derive(Deserialize, ToSchema)]
 struct Envelope {
-    /// The client's name for the entry, unique at this depot. If it starts with `@N-`, only depot N accepts it.
+    /// The client's name for the entry, unique at this depot. A new one must start with `@N-`, where N is this depot,
+    /// unless the request has the header `Slotledger-Depot`.
     #[schema(min_length = 1, max_length = 256)]
     id: String,
     /// Marks a retry: the highest height that the client knew before its first try.
@@ -58,7 +66,7 @@ impl PartialSchema for SubmitRequest {
         object.properties.extend(envelope.properties.into_iter().chain(draft.properties));
         object.required.extend(envelope.required);
         object.examples =
-            vec![json!({"id": "till-2-0041", "kind": "issue", "item": "rice", "quantity": 5, "household": 17})];
+            vec![json!({"id": "@0-till-2-0041", "kind": "issue", "item": "rice", "quantity": 5, "household": 17})];
         object.into()
     }
 }
@@ -101,13 +109,15 @@ impl WaitParameters {
 /// Submit an entry
 ///
 /// The same `id` with the same content returns the first result, to every role.
-#[utoipa::path(post, path = "/v1/entries", params(WaitParameters, SeriesParameters), request_body = inline(SubmitRequest), responses(
+#[utoipa::path(post, path = "/v1/entries", params(WaitParameters, SeriesParameters,
+    ("Slotledger-Depot" = Option<u16>, Header, description = "The depot of the first try, for an `id` without `@N-`"),
+), request_body = inline(SubmitRequest), responses(
     (status = 200, description = "The entry is committed, or its status is unknown", body = EntryReply),
     (status = 202, description = "The entry is on this node's disk", body = EntryReply),
     (status = 403, description = "The token's role may not submit this kind"),
     (status = 409, description = "The id was used with other content, or is bound to another depot; or the offline counter is closed"),
     (status = 412, description = "The condition `previous_id` or `checked_id` does not hold"),
-    (status = 422, description = "The entry is invalid, or the node needs the answer to a `question`"),
+    (status = 422, description = "The entry is invalid or names no depot, or the node needs the answer to a `question`"),
     (status = 428, description = "The node lost a disk, and needs `first_tried_height` to tell whether this is a retry"),
     (status = 504, description = "The node's disk does not answer. The entry may still commit; repeat it with the same id"),
 ))]
@@ -116,6 +126,7 @@ pub(super) async fn submit_entry(
     Extension(principal): Extension<Principal>,
     QueryParameters(wait): QueryParameters<WaitParameters>,
     QueryParameters(series): QueryParameters<SeriesParameters>,
+    headers: HeaderMap,
     mut body: JsonObject,
 ) -> Result<impl IntoResponse, Problem> {
     let deadline = wait.get_deadline()?;
@@ -129,8 +140,13 @@ pub(super) async fn submit_entry(
     }
     let draft = Draft { source: series.source, ..parse_draft(&shared, body, &principal)? };
     let attempt = Attempt { id, first_tried_height, previous_id: series.previous_id, checked_id, draft };
+    let stated_depot = parse_depot_header(&headers)?;
     let (reading, reply) = loop {
-        match query_snapshot(&shared, |view, reader| admit_request(&shared, view, reader, &attempt)).await? {
+        let admitted = query_snapshot(&shared, |view, reader| {
+            check_depot(&shared, view, reader, &attempt, stated_depot)?;
+            admit_request(&shared, view, reader, &attempt)
+        });
+        match admitted.await? {
             Admitted::Submission(ticket) => {
                 wait_for_sync(&shared, ticket).await.map_err(Problem::into_unconfirmed)?;
                 break wait_for_commit(&shared, &attempt.id, deadline).await.map_err(Problem::into_unconfirmed)?;
@@ -153,6 +169,38 @@ pub(super) async fn submit_entry(
     Ok((status, reading.get_height_header(), Extension(SubmissionReply), Json(reply)))
 }
 
+fn parse_depot_header(headers: &HeaderMap) -> Result<Option<NodeIndex>, Problem> {
+    let Some(value) = headers.get(DEPOT_HEADER) else { return Ok(None) };
+    let create_problem =
+        || Problem::new(StatusCode::BAD_REQUEST, format!("{DEPOT_HEADER} is {value:?}, expected a depot's index"));
+    value.to_str().ok().and_then(|text| text.parse().ok()).map(Some).ok_or_else(create_problem)
+}
+
+/// Refuses an `attempt` that another depot may have applied. Ids never go on air, so only the request can exclude that.
+fn check_depot(
+    shared: &Shared,
+    view: &View,
+    reader: &Reader,
+    Attempt { id, draft, .. }: &Attempt,
+    stated_depot: Option<NodeIndex>,
+) -> Result<(), QueryError> {
+    let depot = shared.config.index;
+    if let Some(bound_depot) = stated_depot.filter(|&stated_depot| stated_depot != depot) {
+        let refusal = Refusal::OtherDepot { id: id.clone(), bound_depot, depot };
+        return Err(convert_error(shared, view, reader, refusal.into()));
+    }
+    let is_bound = stated_depot.or(get_bound_depot(id)).is_some() || id.starts_with(CONSOLE_ID_PREFIX);
+    // An officers' operation has a nonce, so it applies once wherever it is submitted.
+    if is_bound || draft.request.kind == EntryKind::Admin || reader.find_submission(id)?.is_some() {
+        return Ok(());
+    }
+    let detail = format!(
+        "id {id:?} is new to this node and names no depot, so another depot may have applied it; if the entry is for \
+         this depot, start its id with @{depot}- or send the header {DEPOT_HEADER}: {depot}"
+    );
+    Err(Problem::unprocessable(detail).into())
+}
+
 fn admit_request(shared: &Shared, view: &View, reader: &Reader, attempt: &Attempt) -> Result<Admitted, QueryError> {
     let submit = |submissions: &mut Vec<Submission>| {
         let tickets = Vec::from_iter(submissions.iter().map(|submission| submission.ticket));
@@ -167,7 +215,7 @@ fn admit_request(shared: &Shared, view: &View, reader: &Reader, attempt: &Attemp
 }
 
 /// Get a submission
-#[utoipa::path(get, path = "/v1/entries/{id}", params(("id" = String, Path, example = "till-2-0041"), WaitParameters, ReadParameters), responses(
+#[utoipa::path(get, path = "/v1/entries/{id}", params(("id" = String, Path, example = "@0-till-2-0041"), WaitParameters, ReadParameters), responses(
     (status = 200, description = "The submission", body = EntryReply),
     (status = 404, description = "This node's disk has no such id"),
 ))]
@@ -184,7 +232,7 @@ pub(super) async fn get_submission(
 /// State that the goods of a scan were given on paper
 ///
 /// The scan still books them, and nobody is told to hand them over. A repeat changes nothing.
-#[utoipa::path(put, path = "/v1/entries/{id}/given", params(("id" = String, Path, example = "till-2-0041")), responses(
+#[utoipa::path(put, path = "/v1/entries/{id}/given", params(("id" = String, Path, example = "@0-till-2-0041")), responses(
     (status = 200, description = "The scan, with its `decision`", body = EntryReply),
     (status = 403, description = "The token is an auditor's"),
     (status = 422, description = "The id names no issue to a household, or that was withdrawn or served offline"),

@@ -161,6 +161,8 @@ pub fn create_issue(quantity: u64) -> Value {
 /// A node that runs on threads of the test's process.
 pub struct RunningNode {
     pub address: SocketAddr,
+    /// The value of the header `Slotledger-Depot` in each request.
+    pub stated_depot: Option<String>,
     agent: ureq::Agent,
     /// Dropping it stops the node.
     stop_sender: oneshot::Sender<()>,
@@ -185,7 +187,7 @@ impl RunningNode {
             slotledger_medium::UdpConnector::new(config.medium_address.as_ref().unwrap(), config.index, config.radio);
         let thread = thread::spawn(move || server.run_until(&connector, Box::new(NullInterceptor), shutdown));
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent();
-        Self { address, agent, stop_sender, thread }
+        Self { address, stated_depot: Some(config.index.to_string()), agent, stop_sender, thread }
     }
 
     pub fn stop_node(self) {
@@ -211,6 +213,8 @@ impl RunningNode {
             .method(method)
             .uri(format!("http://{}{path}", self.address))
             .header("Authorization", format!("Bearer {token}"));
+        let request =
+            self.stated_depot.iter().fold(request, |request, depot| request.header("Slotledger-Depot", depot));
         let (parts, mut body) = self.agent.run(request.body(body).unwrap()).unwrap().into_parts();
         let bytes = body.read_to_vec().unwrap();
         let json = serde_json::from_slice(&bytes).unwrap_or_default();

@@ -287,17 +287,24 @@ fn bound_id_is_accepted_only_at_its_depot() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: retry at another depot")]
 fn retry_at_another_depot_applies_once() {
-    let cluster = Cluster::start(get_today());
+    let mut cluster = Cluster::start(get_today());
     let retry = create_retry(create_receipt("rice", "7"), 0);
-    let [first_reply, second_reply] =
-        [0, 1].map(|index| post_entry(&cluster.nodes[index], "a", retry.clone(), 180).json);
+    let mut post_retry = |index: usize, id, stated_depot: Option<&str>| {
+        cluster.nodes[index].stated_depot = stated_depot.map(String::from);
+        post_entry(&cluster.nodes[index], id, retry.clone(), 180)
+    };
+    let first_reply = post_retry(0, "a", Some("0")).json;
     assert_eq!(first_reply["outcome"], "applied");
-    assert!(
-        second_reply["outcome"] != "applied" || second_reply["height"] == first_reply["height"],
-        "known bug: retry at another depot"
-    );
+    post_retry(1, "a", Some("0")).assert_problem(409, "bound to depot 0");
+    post_retry(1, "a", None).assert_problem(422, "start its id with @1-");
+    post_retry(1, "a", Some("north")).assert_problem(400, "expected a depot's index");
+    // A stored id needs no depot, and neither does one that only this depot can receive.
+    assert_eq!(post_retry(0, "a", None).json["height"], first_reply["height"]);
+    for id in ["@1-a", "console-0123456789abcdef"] {
+        assert_eq!(post_retry(1, id, None).json["outcome"], "applied", "{id}");
+    }
+    cluster.nodes[1].send_get("/v1/entries/a").assert_problem(404, "no entry");
 }
 
 #[test]
