@@ -14,7 +14,7 @@ from .coverage import check_coverage, count_events
 from .formats import read_exchanges, read_faults
 from .full_run import FullCluster
 from .history import History
-from .local_run import FAULT_LOG_FILE, RECORD_FILE, LocalCluster
+from .local_run import FAULT_LOG_FILE, RECORD_FILE, Conditions, LocalCluster
 from .mutations import check_mutations
 from .power_checks import count_power_events, list_cut_offs, list_power_losses, read_events
 from .provision import provision_cluster
@@ -44,6 +44,10 @@ def create_parser() -> argparse.ArgumentParser:
     local = add_command("local", parents=[cluster, load], help="record and check one fault after another")
     local.add_argument("--nodes", type=int, default=31)
     local.add_argument("--upgrade-from", type=resolve_path, metavar="PROGRAM", help="upgrade instead of faults")
+    local.add_argument("--topology", choices=["full", "valley", "ridge"], default=Conditions.topology)
+    local.add_argument("--loss", type=float, default=Conditions.loss, help="the medium's share of lost frames")
+    local.add_argument("--checkpoint-interval-blocks", type=int, help="a short one lets laggards install a checkpoint")
+    local.add_argument("--damage", action="store_true", help="flip bits in the databases of the first nodes that crash")
     full = add_command(
         "full", parents=[cluster, load], help="record overlapping faults, attacks and changes of members"
     )
@@ -92,7 +96,8 @@ def get_load(arguments: argparse.Namespace) -> Load:
 
 def run_local_audit(arguments: argparse.Namespace) -> bool:
     output, old_program = arguments.output, arguments.upgrade_from
-    parameters = (arguments.program, output, arguments.nodes, get_load(arguments))
+    conditions = Conditions(arguments.topology, arguments.loss, arguments.checkpoint_interval_blocks, arguments.damage)
+    parameters = (arguments.program, output, arguments.nodes, get_load(arguments), conditions)
     asyncio.run((UpgradedCluster(old_program, *parameters) if old_program else LocalCluster(*parameters)).record_run())
     history = read_history(output / "genesis.json", output / RECORD_FILE, output / FAULT_LOG_FILE)
     violations = check_history(history)

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable
 
-from . import feed_checks, ledger_checks, offline_checks, power_checks, submission_checks, timing_checks
+from . import feed_checks, ledger_checks, offline_checks, power_checks, submission_checks, timing_checks, verdict_checks
 from .history import History, Observations
 
 Check = Callable[[History], Observations]
@@ -16,6 +16,7 @@ CHECKS: list[Check] = [
     ledger_checks.check_agreement,
     ledger_checks.check_history_gaps,
     ledger_checks.check_ledger_rules,
+    ledger_checks.check_dates,
     ledger_checks.check_read_heights,
     ledger_checks.check_stale_reads,
     feed_checks.check_movement_feed,
@@ -26,6 +27,7 @@ CHECKS: list[Check] = [
     submission_checks.check_completion,
     submission_checks.check_questions,
     submission_checks.check_refusals,
+    verdict_checks.check_handover_verdicts,
     offline_checks.check_offline_bookings,
     offline_checks.check_offline_withdrawals,
     offline_checks.check_offline_durability,

@@ -7,7 +7,17 @@ from typing import TextIO
 
 import aiohttp
 
-from .formats import ENTRIES_PATH, OFFLINE_COUNTER_PATH, OVERVIEW_PATH, Endpoint, Exchange, Json
+from .formats import (
+    DATE_PATH,
+    ENTRIES_PATH,
+    OFFLINE_COUNTER_PATH,
+    OVERVIEW_PATH,
+    Endpoint,
+    Exchange,
+    Json,
+    Role,
+    is_issue,
+)
 
 RECORDED_HEADERS = ("content-type", "retry-after", "slotledger-height")
 # These fields list many depots, and no check reads them.
@@ -15,6 +25,7 @@ OMITTED_FIELDS = {
     "/v1/status": ("depots", "heard_nodes", "voters"),
     OVERVIEW_PATH: ("depots", "depots_down", "expiring_lots", "suggested_transfers"),
 }
+PUT_PATH_SUFFIXES = (OFFLINE_COUNTER_PATH, DATE_PATH, "/given")
 REPLY_TIMEOUT_S = 10
 COMMIT_WAIT_S = 10
 RETRY_DELAY_S = 1
@@ -34,18 +45,18 @@ class Transport:
         return time.monotonic() + self.clock_offset_s
 
     async def send_request(
-        self, client: str, node: Endpoint, path: str, query: Json, body: Json | None, is_authorized: bool
+        self, client: str, node: Endpoint, path: str, query: Json, body: Json | None, role: Role | None
     ) -> Exchange:
         """Send a POST or a PUT if there is a `body`, and otherwise a GET."""
-        exchange = Exchange(client, node.index, path, query, body, is_authorized, self.get_time_s(), 0, None, {}, {})
+        exchange = Exchange(client, node.index, path, query, body, role, self.get_time_s(), 0, None, {}, {})
         try:
             async with self.session.request(
-                "GET" if body is None else "PUT" if path == OFFLINE_COUNTER_PATH else "POST",
+                "GET" if body is None else "PUT" if path.endswith(PUT_PATH_SUFFIXES) else "POST",
                 node.url + path,
                 params=query,
                 json=body,
                 headers={"Slotledger-Depot": str(node.index)}
-                | ({"Authorization": f"Bearer {node.token}"} if is_authorized else {}),
+                | ({"Authorization": f"Bearer {node.tokens[role]}"} if role else {}),
                 timeout=aiohttp.ClientTimeout(total=REPLY_TIMEOUT_S + query.get("wait_s", 0)),
             ) as response:
                 exchange.reply = json.loads(await response.read())
@@ -70,9 +81,9 @@ class Client:
         self.height = 0
 
     async def call_node(
-        self, node: Endpoint, path: str, query: Json, body: Json | None = None, is_authorized: bool = True
+        self, node: Endpoint, path: str, query: Json, body: Json | None = None, role: Role | None = "supervisor"
     ) -> Exchange:
-        exchange = await self.transport.send_request(self.name, node, path, query, body, is_authorized)
+        exchange = await self.transport.send_request(self.name, node, path, query, body, role)
         self.height = max(self.height, exchange.get_node_height() or 0)
         return exchange
 
@@ -101,7 +112,9 @@ def find_negative_answer(exchange: Exchange, request: Json) -> Json | None:
     if question.get("code") in ("counted_entries", "newer_count"):
         # The client takes its count anew at each try, after everything that it has submitted.
         return answers[0] if request | answers[0] != request else None
-    return next((fields for fields in answers if not any(fields.values()) and request | fields != request), None)
+    # Every answer may also name the stocktake sheet, in `after_sequence`.
+    denials = (fields for fields in answers if not any(fields[name] for name in fields.keys() - {"after_sequence"}))
+    return next((fields for fields in denials if request | fields != request), None)
 
 
 class DepotClient(Client):
@@ -119,12 +132,13 @@ class DepotClient(Client):
 
         The client holds no unbooked document, no count has seen its goods, and its own count is the latest event.
         """
+        role: Role = "clerk" if is_issue(request) else "supervisor"
         async with self.submit_lock:
             while True:
                 is_retry = request["id"] in self.first_tried_heights
                 first_tried_height = self.first_tried_heights.setdefault(request["id"], self.height)
                 body = request | {"first_tried_height": first_tried_height} if is_retry else request
-                exchange = await self.call_node(self.node, ENTRIES_PATH, {}, body)
+                exchange = await self.call_node(self.node, ENTRIES_PATH, {}, body, role)
                 if exchange.status == 428 and not is_retry:
                     self.first_tried_heights[request["id"]] = int(exchange.headers["slotledger-height"])
                 elif answer := find_negative_answer(exchange, request):

@@ -25,7 +25,7 @@ def compute_stock_changes(history: History) -> dict[int, Counter[ChangeKey]]:
     """Return by height how each entry changes the model's stock."""
     model, changes = ModelLedger(history), defaultdict[int, Counter[ChangeKey]](Counter)
     for height, block in history.blocks.items():
-        model.start_block()
+        model.start_block(block)
         for index, entry in enumerate(block["entries"]):
             depot = entry["depot"]
             sequence, old_stock = model.next_sequences[depot], {item: model.stock[depot, item] for item in model.items}

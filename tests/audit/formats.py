@@ -10,12 +10,16 @@ from typing import Any, Literal
 Json = dict[str, Any]
 Content = str
 FaultKind = Literal["crash", "wipe", "rollback", "pause", "cut_off", "slow_disk", "clock_step", "hostile"]
+Role = Literal["supervisor", "clerk", "auditor"]
 
 DISK_LOSS_KINDS: tuple[FaultKind, ...] = ("wipe", "rollback")
 RESTART_KINDS: tuple[FaultKind, ...] = ("crash", *DISK_LOSS_KINDS)
 ENTRIES_PATH = "/v1/entries"
 OFFLINE_COUNTER_PATH = "/v1/offline-counter"
 OFFLINE_CLIENT = "offline-counter"
+SCREEN_CLIENT = "screen"
+HANDOVERS_PATH = "/v1/handovers"
+DATE_PATH = "/v1/date"
 PROPOSALS_PATH = "/v1/admin/proposals"
 COMMITTEE_CHANGES_PATH = "/v1/committee/changes"
 HOUSEHOLDS_PATH = "/v1/households/"
@@ -32,23 +36,26 @@ CONTENT_FIELDS = (
 
 @dataclass(frozen=True)
 class Endpoint:
-    """A node's HTTP address and supervisor token."""
+    """A node's HTTP address and its token for each role."""
 
     index: int
     url: str
-    token: str
+    tokens: dict[Role, str]
 
 
 @dataclass
 class Exchange:
-    """One request and its reply. `status` is None if no reply arrived. Times are the recorder's Unix time."""
+    """One request and its reply. `status` is None if no reply arrived. Times are the recorder's Unix time.
+
+    `role` is that of the request's token, or None if it had no token of this node.
+    """
 
     client: str
     node: int
     path: str
     query: Json
     body: Json | None
-    is_authorized: bool
+    role: Role | None
     sent_s: float
     received_s: float
     status: int | None
@@ -57,6 +64,10 @@ class Exchange:
 
     def is_success(self) -> bool:
         return self.status in (200, 202)
+
+    def is_authorized(self) -> bool:
+        """Return whether the role may send this entry. Of a clerk's kinds, the audit's clerks send only issues."""
+        return self.role == "supervisor" or (self.role == "clerk" and self.body is not None and is_issue(self.body))
 
     def is_unanswered(self) -> bool:
         """Return whether a POST may have been accepted although no reply says so."""
@@ -99,6 +110,11 @@ class Fault:
         return self.kind in RESTART_KINDS
 
 
+def is_issue(entry: Json) -> bool:
+    """Return whether the goods of `entry` leave on its verdict."""
+    return entry["kind"] in ("issue", "basket")
+
+
 def get_content(entry: Json) -> Content:
     """Return the fields that identify a request or a block's entry, apart from its id."""
     return json.dumps({name: entry[name] for name in CONTENT_FIELDS if name in entry}, sort_keys=True)
@@ -107,7 +123,7 @@ def get_content(entry: Json) -> Content:
 def read_endpoints(manifest_path: Path) -> list[Endpoint]:
     """Read the nodes of a `cluster.json`."""
     return [
-        Endpoint(node["index"], node["url"], node["token"]) for node in json.loads(manifest_path.read_text())["nodes"]
+        Endpoint(node["index"], node["url"], node["tokens"]) for node in json.loads(manifest_path.read_text())["nodes"]
     ]
 
 

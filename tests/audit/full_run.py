@@ -11,7 +11,7 @@ from itertools import cycle
 from pathlib import Path
 
 from .formats import Fault, FaultKind, Json, read_endpoints
-from .local_run import LocalCluster
+from .local_run import Conditions, LocalCluster
 from .officers import Officer
 from .provision import get_node_directory
 from .recorder import Load
@@ -38,6 +38,7 @@ class FullCluster(LocalCluster):
             output_directory,
             node_count,
             replace(load, hostile_depots=self.groups["hostile"], has_external_officers=True),
+            Conditions(),
         )
         self.victims = {"cut_off": self.groups["cut_off"]}
         self.coordinators = [next(nodes) for _ in range(COORDINATOR_COUNT)]

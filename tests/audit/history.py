@@ -8,9 +8,11 @@ from math import inf
 
 from .formats import (
     COMMITTEE_CHANGES_PATH,
+    DATE_PATH,
     DISK_LOSS_KINDS,
     ENTRIES_PATH,
     OFFLINE_CLIENT,
+    SCREEN_CLIENT,
     Content,
     Exchange,
     Fault,
@@ -100,8 +102,12 @@ class History:
 
     @cached_property
     def live_exchanges(self) -> list[Exchange]:
-        """All but those of the offline counters, which `offline_checks` judges."""
-        return [each for each in self.exchanges if each.client != OFFLINE_CLIENT]
+        """All but those of the offline counters, the screens and the date, which have their own checks."""
+        return [
+            each
+            for each in self.exchanges
+            if each.client not in (OFFLINE_CLIENT, SCREEN_CLIENT) and each.path != DATE_PATH
+        ]
 
     @cached_property
     def posts(self) -> list[Exchange]:
@@ -153,6 +159,23 @@ class History:
         replies = (reply for each in self.submissions.values() for reply in each.get_replies("committed"))
         return max((each.reply["height"] for each in replies), default=0)
 
+    @cached_property
+    def block_dates(self) -> dict[int, str]:
+        """By height, the date under which clients were told that their entries have committed."""
+        replies = (each.reply for it in self.submissions.values() for each in it.get_replies("committed"))
+        return {reply["height"]: reply["date"] for reply in replies if reply.get("date")}
+
+    @cached_property
+    def decisions(self) -> dict[tuple[int, str], list[Exchange]]:
+        """By depot and id of a scan, the requests that withdraw it or mark it as given on paper."""
+        decisions = defaultdict(list)
+        for exchange in self.exchanges:
+            if exchange.path.endswith("/given"):
+                decisions[exchange.node, exchange.path.split("/")[-2]].append(exchange)
+            elif exchange.body is not None and "target_id" in exchange.body:
+                decisions[exchange.node, exchange.body["target_id"]].append(exchange)
+        return dict(decisions)
+
     def is_disk_lost_between(self, node: int, start_s: float, end_s: float) -> bool:
         """Return whether `node` may have lost, by `end_s`, what it wrote after `start_s`."""
         return self.has_fault_between(DISK_LOSS_KINDS, node, start_s, end_s)
@@ -174,4 +197,4 @@ class History:
 
 
 def is_valid_post(exchange: Exchange) -> bool:
-    return exchange.is_authorized and exchange.body is not None and exchange.body.get("quantity", 0) >= 0
+    return exchange.is_authorized() and exchange.body is not None and exchange.body.get("quantity", 0) >= 0

@@ -3,12 +3,13 @@
 import json
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from datetime import UTC, datetime
 from functools import partial
 from math import inf
 
 from verify_commit import HEADER_HASHES, Committee, compute_hash, verify_certificate, verify_entries
 
-from .formats import ENTRIES_PATH, RESTART_KINDS, Json
+from .formats import DATE_PATH, ENTRIES_PATH, RESTART_KINDS, Json
 from .history import History, Observations
 from .model import ModelLedger
 from .read_checks import READ_CHECKS
@@ -96,12 +97,36 @@ def check_ledger_rules(history: History) -> Observations:
             reads[exchange.reply["height"]].append((exchange, is_read_correct))
     model = ModelLedger(history)
     for height in sorted({*reads, *history.blocks}):
-        model.start_block()
-        for entry in history.blocks.get(height, {}).get("entries", []):
+        block = history.blocks.get(height, {})
+        model.start_block(block)
+        for entry in block.get("entries", []):
             expected = model.apply_entry(entry)
             yield entry["outcome"] == expected, f"block {height}: expected {expected} for {entry}"
         for exchange, is_read_correct in reads[height]:
             yield is_read_correct(exchange, model), f"{exchange.describe_request()}: wrong for height {height}"
+
+
+def check_dates(history: History) -> Observations:
+    """All replies agree on the date of a height, and it never falls.
+
+    It passes the true date only once half of the depots have stated a later one, and then reaches that.
+    """
+    statements = [(each, each.body["date"]) for each in history.exchanges if each.path == DATE_PATH and each.body]
+    dates = defaultdict(set)
+    for exchange in history.get_successes("/v1/status") + history.get_successes(DATE_PATH):
+        if ledger_date := exchange.reply.get("date"):
+            dates[exchange.reply["height"]].add(ledger_date)
+            depots = {each.node for each, it in statements if it == ledger_date and each.sent_s < exchange.received_s}
+            is_reached = ledger_date <= datetime.fromtimestamp(exchange.received_s, UTC).date().isoformat()
+            yield is_reached or 2 * len(depots) >= history.node_count, f"{exchange.describe_request()}: {ledger_date}"
+    previous_date = ""
+    for height in sorted({*dates, *history.block_dates}):
+        all_dates = dates[height] | {history.block_dates.get(height, previous_date)}
+        is_correct = len(dates[height]) <= 1 and min(all_dates) >= previous_date
+        yield is_correct, f"height {height} has the dates {sorted(all_dates)} after {previous_date}"
+        previous_date = max(all_dates)
+    for stated_date in {it for _, it in statements}:
+        yield previous_date >= stated_date, f"the date {previous_date} has not reached the stated {stated_date}"
 
 
 def check_read_heights(history: History) -> Observations:
@@ -119,14 +144,15 @@ def check_read_heights(history: History) -> Observations:
 def check_stale_reads(history: History) -> Observations:
     """A restarted node answers only once it has every earlier commit, or on request and marked `stale`.
 
-    A suspended node marks every reply, and one that has caught up and lags again marks its submissions.
+    A suspended node marks every reply, and one that has caught up and lags again marks its submissions. Every node
+    may mark a scan that has a decision.
     """
     replies = [each for each in history.live_exchanges if each.is_success() and each.path != "/v1/status"]
     last_fresh_times_s: dict[int, float] = {}
     for exchange in replies:
         if not exchange.reply["stale"]:
             last_fresh_times_s[exchange.node] = exchange.sent_s
-        else:
+        elif not exchange.reply.get("decision"):
             span_s = (last_fresh_times_s.get(exchange.node, -inf), exchange.received_s)
             has_caught_up = span_s[0] > -inf and not history.has_fault_between(RESTART_KINDS, exchange.node, *span_s)
             _, weight = get_committee(history, (exchange.get_node_height() or 0) + 1)[exchange.node]

@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 import time
+from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
 
@@ -21,6 +22,8 @@ HOST = "127.0.0.1"
 # The kernel assigns none of these to other sockets, so a node's port stays free while the node is down.
 PORTS = range(20000, 32000)
 FAULT_KINDS: list[FaultKind] = ["crash", "pause", "cut_off", "wipe", "rollback"]
+DATABASE_FILES = ("ledger.db", "ledger.db-wal")
+FLIPPED_BIT_COUNTS = (1, 4, 16)
 RECORD_FILE = "record.jsonl.gz"
 FAULT_LOG_FILE = "faults.jsonl"
 ARCHIVE_FILE = "ledger.archive"
@@ -40,10 +43,23 @@ def find_free_ports(port_count: int) -> list[int]:
     return list(islice(filter(is_port_free, random.sample(PORTS, len(PORTS))), port_count))
 
 
+@dataclass(frozen=True)
+class Conditions:
+    """`topology` and `loss` are the medium's. With `has_damage`, the first crash flips bits in the databases."""
+
+    topology: str = "full"
+    loss: float = 0.3
+    checkpoint_interval_blocks: int | None = None
+    has_damage: bool = False
+
+
 class LocalCluster:
     """Each fault hits f random nodes, and the last one kills all. Faults and the gaps between them are equally long."""
 
-    def __init__(self, program: Path, output_directory: Path, node_count: int, load: Load) -> None:
+    def __init__(
+        self, program: Path, output_directory: Path, node_count: int, load: Load, conditions: Conditions
+    ) -> None:
+        self.conditions = conditions
         self.program = program
         self.output_directory = output_directory
         self.node_count = node_count
@@ -90,6 +106,7 @@ class LocalCluster:
         medium_address, config_path = f"{HOST}:{medium_port}", self.output_directory / "medium.toml"
         config_path.write_text(
             f'listen_address = "{medium_address}"\nnode_count = {self.node_count}\nseed = {self.load.seed}\n'
+            f'[channel]\ntopology = "{self.conditions.topology}"\nloss = {self.conditions.loss}\n'
         )
         self.start_process("medium", "medium", config_path)
         radio_addresses = [medium_address] * self.node_count
@@ -104,6 +121,11 @@ class LocalCluster:
             self.coordinators,
         )
         for node in range(self.node_count):
+            if interval_blocks := self.conditions.checkpoint_interval_blocks:
+                config_path = get_node_directory(self.output_directory, node) / "node.toml"
+                config_path.write_text(
+                    f"options.checkpoint_interval_blocks = {interval_blocks}\n{config_path.read_text()}"
+                )
             self.start_node(node)
         for node in range(self.node_count):
             while STARTED_MESSAGE not in (self.output_directory / f"node-{node}.log").read_bytes():
@@ -119,7 +141,7 @@ class LocalCluster:
     def check_final_state(self) -> None:
         """Export an archive, which executes every block again, and verify it."""
         node, directory = read_endpoints(self.output_directory / "cluster.json")[0], self.output_directory
-        connection = ["--url", node.url, "--token", node.token, "--state-dir", str(directory)]
+        connection = ["--url", node.url, "--token", node.tokens["auditor"], "--state-dir", str(directory)]
         for arguments in (
             ["export", "archive", str(directory / ARCHIVE_FILE), *connection],
             ["verify", str(directory / ARCHIVE_FILE), "--genesis", str(directory / "genesis.json")],
@@ -150,8 +172,32 @@ class LocalCluster:
                 self.begin_fault(kind, node)
             await asyncio.sleep(self.interval_s)
             self.faults.append(Fault(kind, nodes, start_s, time.time(), disk_time_s if kind == "rollback" else 0))
+            if self.conditions.has_damage and nodes is self.victims["crash"]:
+                await asyncio.gather(*map(self.start_damaged_node, nodes))
+                continue
             for node in nodes:
                 self.end_fault(kind, node)
+
+    async def start_damaged_node(self, node: int) -> None:
+        """Flip bits in the database. Only if the node then names the damage and stops, replace its disk."""
+        generator, log_path = random.Random(self.load.seed + node), self.output_directory / f"node-{node}.log"
+        path = get_node_directory(self.output_directory, node) / "data" / generator.choice(DATABASE_FILES)
+        data = bytearray(path.read_bytes())
+        for offset in generator.sample(range(len(data)), min(len(data), generator.choice(FLIPPED_BIT_COUNTS))):
+            data[offset] ^= 1 << generator.randrange(8)
+        path.write_bytes(data)
+        start_s, log_size = time.time(), log_path.stat().st_size
+        self.start_node(node)
+        while STARTED_MESSAGE not in log_path.read_bytes()[log_size:]:
+            if self.processes[f"node-{node}"].poll() is not None:
+                if b"slotledger restore" not in (message := log_path.read_bytes()[log_size:]):
+                    raise RuntimeError(f"node {node} stopped on the damaged {path.name} without advice: {message!r}")
+                print(f"node {node} has refused the damaged {path.name}", file=sys.stderr)
+                shutil.rmtree(path.parent)
+                self.faults.append(Fault("wipe", [node], start_s, time.time()))
+                self.start_node(node)
+                return
+            await asyncio.sleep(0.1)
 
     async def copy_disks(self, nodes: list[int]) -> float:
         """Return a time by which every copy was complete."""

@@ -1,12 +1,14 @@
-"""The rules of docs/ledger.md that the workload reaches within the first ration period, written apart from the product.
+"""The rules of docs/ledger.md that the workload reaches, written apart from the product.
 
 It relies on the workload's restrictions: no count or lot-tracked item is reversed, a lot expires only by a correction
 of its date, each count is of the present stock, a dated document precedes every count, and late issues and card
-replacements follow the officers' operations.
+replacements follow the officers' operations. After the first ration period, it is right only for households that have
+had no excess, split or merge.
 """
 
 from collections import Counter
 from dataclasses import dataclass, field
+from datetime import date
 from typing import TypeVar
 
 from .approvals import PendingProposals
@@ -73,16 +75,29 @@ class ModelLedger:
         # By depot, the sequence numbers of the entries that clients have submitted.
         self.proposals = PendingProposals()
         self.register.rule_version = genesis["version"]
+        self.block_dates = history.block_dates
+        self.date = self.start_date = date.fromisoformat(genesis["start_date"])
+        self.period_days = {item["code"]: item["period_days"] for item in genesis["items"] if item.get("period_days")}
         self.quorum = genesis["quorum"]
         self.announced_versions: dict[int, int] = {}
 
     def get_household(self, card: int) -> int:
         return self.households.get(card, card)
 
-    def start_block(self) -> None:
+    def start_block(self, block: Json) -> None:
+        if block_date := self.block_dates.get(block.get("height", 0)):
+            self.advance_date(date.fromisoformat(block_date))
         self.proposals.failed_depots.clear()
         versions = sorted(self.announced_versions.values(), reverse=True)[self.quorum - 1 :]
         self.register.rule_version = max([self.register.rule_version, *versions])
+
+    def advance_date(self, new_date: date) -> None:
+        """Forget the collections of each item whose period has ended."""
+        for item, period_days in self.period_days.items():
+            if len({(each - self.start_date).days // period_days for each in (self.date, new_date)}) > 1:
+                for goods in (goods for issues in self.register.issues.values() for goods in issues.values()):
+                    del goods[item]
+        self.date = new_date
 
     def apply_entry(self, entry: Json) -> str:
         """Apply one of a block's entries and return its outcome."""

@@ -9,22 +9,24 @@ from dataclasses import replace
 from functools import partial
 from math import inf
 
-from . import feed_checks, ledger_checks, offline_checks, power_checks, submission_checks, timing_checks
+from . import feed_checks, ledger_checks, offline_checks, power_checks, submission_checks, timing_checks, verdict_checks
 from .checker import CHECKS, Check, Violations
 from .formats import (
     COMMITTEE_CHANGES_PATH,
+    DATE_PATH,
     ENTRIES_PATH,
     MOVEMENTS_PATH,
     OFFLINE_CLIENT,
     OFFLINE_COUNTER_PATH,
     OVERVIEW_PATH,
     PROPOSALS_PATH,
+    SCREEN_CLIENT,
     Exchange,
     Fault,
     Json,
 )
 from .history import History, Submission
-from .workload import HOME_CARDS, HOUSEHOLD_ITEM, HOUSEHOLD_ITEM_LIMIT
+from .workload import HOME_CARDS, HOUSEHOLD_ITEM, HOUSEHOLD_ITEM_LIMIT, PERIOD_CARDS
 
 Mutation = Callable[[History], None]
 MUTATIONS: list[tuple[Check, Mutation]] = []
@@ -37,12 +39,13 @@ def register_mutation(check: Check) -> Callable[[Mutation], None]:
 
 
 def find_committed_submission(history: History) -> Submission:
-    """Return the first submission that was pending and then committed, at a node that kept its disk."""
+    """Return the first submission that was pending and then committed, without a decision or a lost disk."""
     return next(
         submission
         for submission in history.submissions.values()
         if submission.get_replies("pending")
         and "quantity" in submission.content
+        and (submission.depot, submission.id) not in history.decisions
         and len(submission.get_replies("committed")) > 1
         and not history.is_disk_lost_between(submission.depot, 0, history.exchanges[-1].received_s)
     )
@@ -172,6 +175,23 @@ def double_limit_per_household(history: History) -> None:
     next(row for row in rows if row["item"] == HOUSEHOLD_ITEM)["limit"] *= 2
 
 
+@register_mutation(ledger_checks.check_ledger_rules)
+def keep_collections_of_last_period(history: History) -> None:
+    entries = (entry for block in history.blocks.values() for entry in block["entries"])
+    issues = [each for each in entries if each.get("household") in PERIOD_CARDS and each["outcome"] == "applied"]
+    issues[-1]["outcome"] = "rejected"
+
+
+@register_mutation(ledger_checks.check_dates)
+def advance_date_without_statements(history: History) -> None:
+    history.exchanges[:] = [each for each in history.exchanges if each.path != DATE_PATH or each.body is None]
+
+
+@register_mutation(ledger_checks.check_dates)
+def report_date_of_earlier_block(history: History) -> None:
+    history.get_successes(DATE_PATH)[-1].reply["date"] = history.genesis["start_date"]
+
+
 @register_mutation(feed_checks.check_movement_feed)
 def repeat_movement(history: History) -> None:
     movements = find_rows(history, "movements")
@@ -255,6 +275,45 @@ def leave_entry_pending(history: History) -> None:
 def accept_other_content(history: History) -> None:
     post = find_committed_submission(history).get_replies("pending")[0]
     history.exchanges.append(replace(post, body=(post.body or {}) | {"quantity": 5000}))
+
+
+@register_mutation(submission_checks.check_refusals)
+def accept_entry_of_auditor(history: History) -> None:
+    history.exchanges.append(replace(find_committed_submission(history).get_replies("pending")[0], role="auditor"))
+
+
+@register_mutation(submission_checks.check_refusals)
+def refuse_issue_of_clerk(history: History) -> None:
+    next(post for post in history.posts if post.role == "clerk" and post.is_success()).status = 403
+
+
+def find_verdict_reply(history: History, code: str) -> Exchange:
+    """Return the last reply with the verdict `code` at a depot that is never hostile."""
+    replies = (each for submission in history.submissions.values() for each in submission.exchanges)
+    replies = (each for each in replies if each.is_success() and each.node not in history.hostile_starts_s)
+    return [each for each in replies if each.reply["handover"]["code"] == code][-1]
+
+
+@register_mutation(verdict_checks.check_handover_verdicts)
+def hand_over_before_commit(history: History) -> None:
+    find_verdict_reply(history, "waiting").reply["handover"] |= {"code": "hand_over", "is_allowed": True}
+
+
+@register_mutation(verdict_checks.check_handover_verdicts)
+def allow_rejected_entry(history: History) -> None:
+    find_verdict_reply(history, "rejected").reply["handover"]["is_allowed"] = True
+
+
+@register_mutation(verdict_checks.check_handover_verdicts)
+def hand_over_goods_given_on_paper(history: History) -> None:
+    exchange = find_verdict_reply(history, "hand_over")
+    path = f"{ENTRIES_PATH}/{exchange.reply['id']}/given"
+    history.exchanges.append(replace(exchange, client=SCREEN_CLIENT, path=path, sent_s=0, received_s=0))
+
+
+@register_mutation(verdict_checks.check_handover_verdicts)
+def forbid_handover_without_cause(history: History) -> None:
+    find_verdict_reply(history, "hand_over").reply["handover"] |= {"code": "lot_blocked", "is_allowed": False}
 
 
 def answer_first_post_with_504(history: History) -> Exchange:

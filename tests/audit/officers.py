@@ -88,7 +88,7 @@ class Officer:
     async def run_program(self, arguments: list[str], directory: str, node: Endpoint) -> bytes | None:
         """Return the program's output, or None if it fails."""
         # One state directory keeps a proposal from being made at a node that lacks the officer's last operation.
-        variables = {"SLOTLEDGER_URL": node.url, "SLOTLEDGER_TOKEN": node.token}
+        variables = {"SLOTLEDGER_URL": node.url, "SLOTLEDGER_TOKEN": node.tokens["supervisor"]}
         variables["SLOTLEDGER_STATE_DIR"] = str(self.secret_key.with_name(f"{self.program.name}-state"))
         process = await asyncio.create_subprocess_exec(
             self.program, *arguments, cwd=directory, env=os.environ | variables, stdout=asyncio.subprocess.PIPE

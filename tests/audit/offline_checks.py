@@ -86,7 +86,7 @@ def check_home_collections(history: History) -> Observations:
         return
     model = ModelLedger(history)
     for block in history.blocks.values():
-        model.start_block()
+        model.start_block(block)
         for entry in block["entries"]:
             model.apply_entry(entry)
     register = model.register

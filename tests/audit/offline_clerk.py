@@ -4,7 +4,7 @@ import asyncio
 from itertools import count
 
 from .clients import Client, Transport
-from .formats import ENTRIES_PATH, OFFLINE_CLIENT, OFFLINE_COUNTER_PATH, Endpoint, Json
+from .formats import ENTRIES_PATH, HANDOVERS_PATH, OFFLINE_CLIENT, OFFLINE_COUNTER_PATH, Endpoint, Json
 from .workload import HOUSEHOLD_ITEM, Workload
 
 MIN_POLL_INTERVAL_S = 0.5
@@ -19,7 +19,7 @@ class OfflineClerk(Client):
         super().__init__(OFFLINE_CLIENT, transport)
         self.node = node
         self.workload = workload
-        self.ids = (f"offline-{number}" for number in count())
+        self.ids = (f"@{node.index}-offline-{number}" for number in count())
         self.kept_entries: dict[str, Json] = {}
         self.is_serving = True
         # The id of the depot's last issue to a household, which may still wait for a commit.
@@ -63,7 +63,7 @@ class OfflineClerk(Client):
 
     async def is_waiting(self, scan_id: str) -> bool:
         """Return whether nobody can have been told to hand over the goods of a scan."""
-        lookup = await self.call_node(self.node, "/v1/handovers", {"allow_stale": "true"}, {"ids": [scan_id]})
+        lookup = await self.call_node(self.node, HANDOVERS_PATH, {"allow_stale": "true"}, {"ids": [scan_id]})
         return lookup.is_success() and (lookup.reply["by_id"][0] or {}).get("code") == "waiting"
 
     async def resend_entries(self, awaits_resend: bool) -> bool:

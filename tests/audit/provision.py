@@ -37,8 +37,8 @@ def join_node(program: Path, output_directory: Path, index: int, node_address: s
     config = config_path.read_text().replace(f'"{directory}/', '"').replace(f'"{output_directory}/', '"../')
     # The audit's network is private, and its tokens are for one run.
     config_path.write_text("allow_clear_text = true\n" * listen_address.startswith("0.") + config)
-    token = next(token["token"] for token in tomllib.loads(config)["tokens"] if token["role"] == "supervisor")
-    return {"index": index, "url": f"http://{node_address}", "token": token}
+    tokens = {token["role"]: token["token"] for token in tomllib.loads(config)["tokens"]}
+    return {"index": index, "url": f"http://{node_address}", "tokens": tokens}
 
 
 def provision_cluster(

@@ -23,10 +23,13 @@ from .formats import (
     PROPOSALS_PATH,
     Endpoint,
     Json,
+    is_issue,
     read_endpoints,
 )
+from .next_period import collect_across_periods
 from .officers import VERSION_2_COMMANDS, Officer, list_version_4_commands
 from .offline_clerk import OfflineClerk
+from .screen import Screen
 from .workload import HOME_CARDS, PROVISIONAL_CARDS, SHARED_CARDS, Workload, choose_weighted, generate_arrivals
 
 READER_COUNT = 8
@@ -92,12 +95,15 @@ class Recorder:
         self.generator = random.Random(load.seed)
         self.depots = [DepotClient(node, transport) for node in nodes]
         self.offline_clerks = [OfflineClerk(node, transport, self.workload) for node in nodes]
+        self.screens = [Screen(node, transport, len(nodes), random.Random(load.seed + node.index)) for node in nodes]
         self.requests: list[tuple[DepotClient, Json]] = []
 
     async def record_run(self) -> None:
         await self.run_phase("start", map(self.wait_until_ready, self.nodes))
         readers = [self.read_randomly(Client(f"reader-{index}", self.transport)) for index in range(READER_COUNT)]
-        background_tasks = [asyncio.create_task(job) for job in [*readers, *map(self.monitor_node, self.nodes)]]
+        reader_tasks = [asyncio.create_task(job) for job in readers]
+        screens = (self.screens[depot].poll_verdicts() for depot in self.honest_depots)
+        background_tasks = [asyncio.create_task(job) for job in [*screens, *map(self.monitor_node, self.nodes)]]
         feed_client = FeedClient("feed-live", self.nodes, self.transport)
         feed = asyncio.create_task(self.follow_feed(feed_client))
         operations = {2: asyncio.create_task(self.enable_version_2_kinds())}
@@ -118,6 +124,10 @@ class Recorder:
             clerk.is_serving = False
         await self.wait_for_tasks("offline counters", counters)
         await self.run_phase("retry", (depot.commit_entry(request) for depot, request in self.requests))
+        cancel_tasks(reader_tasks)
+        if self.workload.has_registration:
+            depots = [self.depots[depot] for depot in self.honest_depots]
+            await self.run_phase("next period", [collect_across_periods(depots, self.nodes, self.transport)])
         height, replay_client = self.transport.highest_height, FeedClient("feed-replay", self.nodes, self.transport)
         feed_client.final_height = replay_client.final_height = height
         final_jobs = [self.follow_feed(replay_client), *(self.read_final_state(node, height) for node in self.nodes)]
@@ -184,7 +194,12 @@ class Recorder:
         """Give a depot that turns hostile entries of its own to misuse. They name no shared household."""
         for number in count():
             await asyncio.sleep(self.generator.uniform(0, 2 * HOSTILE_ENTRY_INTERVAL_S))
-            request = {"id": f"hostile-{number}", "kind": "receive", "item": "paracetamol", "quantity": number + 1}
+            request = {
+                "id": f"@{depot.node.index}-hostile-{number}",
+                "kind": "receive",
+                "item": "paracetamol",
+                "quantity": number + 1,
+            }
             await depot.submit_entry(request)
 
     async def generate_load(self) -> list[asyncio.Task[None]]:
@@ -196,9 +211,10 @@ class Recorder:
         for time_s, depot, kind, entry_count in arrivals:
             await asyncio.sleep(start_s + time_s - self.transport.get_time_s())
             for entry in self.workload.create_entries(depot, kind, entry_count):
-                request = entry | {"id": f"audit-{len(self.requests)}"}
+                request = entry | {"id": f"@{depot}-audit-{len(self.requests)}"}
                 self.requests.append((self.depots[depot], request))
-                if entry["kind"] in ("issue", "basket") and "household" in entry:
+                self.screens[depot].show_entry(request)
+                if is_issue(entry) and "household" in entry:
                     self.offline_clerks[depot].last_scan_id = request["id"]
                 tasks.append(asyncio.create_task(self.run_submission(self.depots[depot], request)))
         return tasks
@@ -212,11 +228,15 @@ class Recorder:
             self.workload.record_commit(depot.node.index, request, replies[0]["sequence"], has_rule_version_4)
         if "quantity" in request and self.generator.random() < INVALID_REQUEST_PROBABILITY:
             other_content = request | {"quantity": request["quantity"] + 1000}
-            # An unanswered question records nothing, so the id is still free for other content.
-            if not all("question" in reply for reply in replies):
+            # A node does not record a scan that is `unknown` for a lost decision, so that id is still free.
+            if not (is_issue(request) and replies[0].get("status") == "unknown"):
                 await depot.call_node(depot.node, ENTRIES_PATH, {}, other_content)
-            await depot.call_node(depot.node, ENTRIES_PATH, {}, request | {"id": "malformed", "quantity": -1})
-            await depot.call_node(depot.node, ENTRIES_PATH, {}, other_content | {"id": "no-token"}, is_authorized=False)
+            invalid_id = {"id": f"@{depot.node.index}-invalid"}
+            await depot.call_node(depot.node, ENTRIES_PATH, {}, request | invalid_id | {"quantity": -1})
+            write_off = invalid_id | {"kind": "write_off", "item": "rice", "quantity": 1000}
+            await depot.call_node(depot.node, ENTRIES_PATH, {}, write_off, "clerk")
+            await depot.call_node(depot.node, ENTRIES_PATH, {}, other_content | invalid_id, "auditor")
+            await depot.call_node(depot.node, ENTRIES_PATH, {}, other_content | invalid_id, None)
 
     async def read_randomly(self, client: Client) -> None:
         """Read from another node each time, with `min_height`, and with `allow_stale` in a quarter of the reads."""
@@ -231,7 +251,7 @@ class Recorder:
             elif path not in (PROPOSALS_PATH, OVERVIEW_PATH):
                 query["depot"] = self.generator.randrange(len(self.nodes))
             query |= {"limit": MESSAGE_COUNT} if path == "/v1/messages" else {}
-            await client.call_node(self.generator.choice(self.nodes), path, query)
+            await client.call_node(self.generator.choice(self.nodes), path, query, role="auditor")
             await asyncio.sleep(READ_INTERVAL_S)
 
     async def monitor_node(self, node: Endpoint) -> None:

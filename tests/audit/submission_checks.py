@@ -4,7 +4,7 @@ import json
 from collections import Counter, defaultdict
 from math import inf
 
-from .formats import ENTRIES_PATH, MOVEMENTS_PATH, Content, Exchange, get_content
+from .formats import ENTRIES_PATH, MOVEMENTS_PATH, Content, Exchange, get_content, is_issue
 from .history import History, Observations, Submission, is_valid_post
 
 FINAL_STATUSES = ("committed", "unknown")
@@ -69,6 +69,7 @@ def check_unknown_replies(history: History) -> Observations:
     Either the node lost its disk and the ledger has an equal entry above `first_tried_height`, or it has a gap that
     holds entries of its depot and ends above the height that the client knew at its first try. An issue to a
     household that was pending on an old copy of a disk is not sent again, since an offline counter may have ended it.
+    Neither is one from before a lost disk that may have had a decision about a scan.
     """
     depot_heights = defaultdict(list)
     for height, block in history.blocks.items():
@@ -82,14 +83,17 @@ def check_unknown_replies(history: History) -> Observations:
             is_orphan = history.is_disk_lost_between(depot, 0, exchange.received_s) and tried_height < heights[-1]
             own_gaps = [gap for gap in history.gaps[depot] if any(height in gap for height in depot_heights[depot])]
             may_be_skipped = any(tried_height < gap[-1] for gap in own_gaps)
-            is_scan = bodies[0]["kind"] in ("issue", "basket") and "household" in bodies[0]
+            is_scan = is_issue(bodies[0]) and "household" in bodies[0]
             is_old_scan = is_scan and any(
                 depot in fault.nodes
                 and submission.exchanges[0].sent_s < fault.disk_time_s < fault.end_s < exchange.received_s
                 for fault in history.faults
             )
+            decision_times_s = (it[0].sent_s for (node, _), it in history.decisions.items() if node == depot)
+            start_s = max(min(decision_times_s, default=inf), submission.exchanges[0].sent_s)
+            may_lack_decision = is_scan and history.is_disk_lost_between(depot, start_s, exchange.received_s)
             yield (
-                is_orphan or may_be_skipped or is_old_scan,
+                is_orphan or may_be_skipped or is_old_scan or may_lack_decision,
                 f"{submission}: unknown, equal entries at {heights}, gaps {own_gaps}",
             )
 
@@ -193,8 +197,8 @@ def get_allowed_read_statuses(history: History, read: Exchange) -> set[int]:
 
 def get_allowed_post_statuses(history: History, post: Exchange) -> set[int]:
     assert post.body is not None
-    if not post.is_authorized:
-        return {401}
+    if not post.is_authorized():
+        return {403 if post.role else 401}
     if not is_valid_post(post):
         return {400, 422, 503}
     submission = history.submissions[post.node, post.body["id"]]
@@ -218,7 +222,7 @@ def get_allowed_post_statuses(history: History, post: Exchange) -> set[int]:
 
 
 def check_refusals(history: History) -> Observations:
-    """Invalid requests get 401, 409 or 422; 429 and 503 have `Retry-After`; each error is a problem document."""
+    """Invalid requests get 401, 403, 409 or 422; 429 and 503 have `Retry-After`; each error is a problem document."""
     for exchange in history.live_exchanges:
         if exchange.status is None:
             continue

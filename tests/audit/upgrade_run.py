@@ -7,15 +7,23 @@ import time
 from pathlib import Path
 
 from .formats import Fault, read_exchanges
-from .local_run import RECORD_FILE, LocalCluster
+from .local_run import RECORD_FILE, Conditions, LocalCluster
 from .recorder import Load
 
 
 class UpgradedCluster(LocalCluster):
     """The load's first third runs on `old_program`, and the upgrade takes its second third."""
 
-    def __init__(self, old_program: Path, program: Path, output_directory: Path, node_count: int, load: Load) -> None:
-        super().__init__(program, output_directory, node_count, load)
+    def __init__(
+        self,
+        old_program: Path,
+        program: Path,
+        output_directory: Path,
+        node_count: int,
+        load: Load,
+        conditions: Conditions,
+    ) -> None:
+        super().__init__(program, output_directory, node_count, load, conditions)
         self.old_program = old_program
         self.upgraded_names: set[str] = set()
 

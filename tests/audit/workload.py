@@ -16,6 +16,8 @@ PROVISIONAL_CARDS = range(200, 300)
 # Officers register these with one person each and a home depot, and enable the offline counter.
 HOME_CARDS = range(300, 900)
 MAX_DEPOT_HOME_CARDS = 8
+# These collect only just before and after the end of a ration period.
+PERIOD_CARDS = range(1000, 1010)
 HOME_CARD_PROBABILITY = 0.05
 MAX_REGISTERED_SIZE = 6
 TWIN_PROBABILITY = 0.01
