@@ -3,10 +3,10 @@
 use rand::{Rng, seq::IndexedRandom};
 use serde_json::{Value, json};
 use slotledger_http_api::Role;
-use slotledger_ledger::{Category, Item};
+use slotledger_ledger::{Category, Item, Operation};
 use slotledger_replica::{Attempt, ClosedReason, Draft, Refusal, SubmissionState};
 
-use super::{World, create_genesis_with};
+use super::{OPENING_STOCK, World, create_genesis_with};
 
 const ITEM_CODES: [&str; 4] = ["a", "b", "c", "d"];
 
@@ -127,4 +127,32 @@ fn clerk_cannot_reverse_or_exceed_an_allowance_with_an_invented_tag() {
     world.lose_disk();
     let reversal = json!({"kind": "reverse", "target_sequence": 1, "is_offline": true, "offline_tag": "1-999-0-0"});
     assert_eq!(submit_as_clerk(&mut world, reversal), Refusal::UnprovenResend);
+}
+
+#[test]
+fn withdrawal_that_the_undo_log_can_reach_reverses_its_scan_instead_of_cancelling_it() {
+    let mut world = World::create_running(0);
+    let create_scan = |card: u64| json!({"kind": "issue", "item": "rice", "quantity": 1, "household": card});
+    let (scan_id, _) = world.submit_request(0, create_scan(0)).unwrap();
+    for _ in 0..500 {
+        world.submit_request(0, json!({"kind": "receive", "item": "rice", "quantity": 1})).unwrap();
+    }
+    let (withdrawal_id, _) = world.submit_request(0, json!({"kind": "reverse", "target_id": scan_id})).unwrap();
+    world.drain_queues();
+    for id in [scan_id, withdrawal_id] {
+        let state = world.depots[0].find_state(&id);
+        assert!(matches!(&state, Some(SubmissionState::Committed(_, it)) if it.is_applied()), "entry {id}: {state:?}");
+    }
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK + 500);
+}
+
+#[test]
+fn correction_of_the_date_overtakes_a_scan_that_no_review_has_held_yet() {
+    let mut world = World::create_running(0);
+    world.submit_request(0, json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 0})).unwrap();
+    world.day = 100;
+    let operation = Operation::SetDate(world.get_ledger().date().add_days(world.day));
+    let [request] = &world.sign_operation(json!(operation))[..] else { panic!("expected one fragment") };
+    let (_, submission) = world.submit_request(0, json!(request)).unwrap();
+    assert!(submission.entry.is_overtaking(), "{submission:?}");
 }

@@ -242,18 +242,18 @@ impl World {
         is_applied
     }
 
-    fn apply_operation(&mut self, operation: Value) -> bool {
-        self.trace_event(format_args!("officers: {operation}"));
+    fn sign_operation(&self, operation: Value) -> Vec<slotledger_ledger::EntryRequest> {
         let (ledger, officer_key) = (self.get_ledger(), create_key(NODE_COUNT as u8));
         let (admin, operation): (_, Operation) = (ledger.get_admin_view(), serde_json::from_value(operation).unwrap());
         let proposal = Proposal { nonce: admin.next_nonce, effective_height: 0, operation };
         let signatures =
             [(officer_key.public_key(), Scheme::bls().sign(&officer_key, &proposal.get_message(&ledger.chain_id())))];
-        let requests = proposal
-            .attach_signatures(&ledger.chain_id(), &admin.officers, &signatures)
-            .unwrap()
-            .to_requests()
-            .unwrap();
+        proposal.attach_signatures(&ledger.chain_id(), &admin.officers, &signatures).unwrap().to_requests().unwrap()
+    }
+
+    fn apply_operation(&mut self, operation: Value) -> bool {
+        self.trace_event(format_args!("officers: {operation}"));
+        let (ledger, requests) = (self.get_ledger(), self.sign_operation(operation));
         let entries = requests.iter().map(|request| (ledger.resolve_request(request).unwrap(), None)).collect();
         self.commit_block(vec![(DEPOT_COUNT, entries)])
     }
