@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
 
-from .formats import STARTED_MESSAGE, Fault, FaultKind, read_endpoints, write_faults
+from .formats import STARTED_MESSAGE, Fault, FaultKind, read_endpoints, read_exchanges, write_faults
 from .provision import get_node_directory, provision_cluster
 from .recorder import LOAD_STARTED_LINE, Load
 from .relay import Relay
@@ -139,8 +139,11 @@ class LocalCluster:
         return self.program
 
     def check_final_state(self) -> None:
-        """Export an archive, which executes every block again, and verify it."""
-        node, directory = read_endpoints(self.output_directory / "cluster.json")[0], self.output_directory
+        """Export an archive from a node without a gap, which executes every block again, and verify it."""
+        directory = self.output_directory
+        statuses = (each for each in read_exchanges(directory / RECORD_FILE) if each.path == "/v1/status")
+        gap_nodes = {each.node for each in statuses if each.reply.get("history_gaps")}
+        node = next(node for node in read_endpoints(directory / "cluster.json") if node.index not in gap_nodes)
         connection = ["--url", node.url, "--token", node.tokens["auditor"], "--state-dir", str(directory)]
         for arguments in (
             ["export", "archive", str(directory / ARCHIVE_FILE), *connection],

@@ -57,17 +57,29 @@ fn wiped_member_catches_up_after_all_other_keys_were_replaced() {
     }
 }
 
-#[test]
-fn wiped_added_depot_catches_up_although_it_knows_only_one_key_and_owns_no_slot() {
+/// Adds depot 4, replaces the keys of the founders in `replaced_depots`, and wipes depot 4.
+fn play_wiped_added_depot(replaced_depots: &[NodeIndex], seed_count: u64) {
     let scenario = create_quiet_scenario(5, 500, vec![create_fault(FaultKind::Wipe, &[4], 250, 260)]);
-    let changes = [Change::AddDepot, Change::ReplaceKey(1), Change::ReplaceKey(2), Change::ReplaceKey(3)];
-    for seed in 0..20 {
+    let replacements = replaced_depots.iter().map(|&depot| Change::ReplaceKey(depot));
+    let changes = Vec::from_iter([Change::AddDepot].into_iter().chain(replacements));
+    for seed in 0..seed_count {
         let mut simulation = start_simulation(&scenario, 1, seed);
         play_changes(&mut simulation, &changes, 50, 255);
         simulation.clear_trusted_committee(4);
         simulation.run_until(500 * SECOND_US);
         assert_recovered(simulation, &[4], seed);
     }
+}
+
+/// The founder whose key the depot knows can grant it the link key, so this needs no proofs (rule K3).
+#[test]
+fn wiped_added_depot_catches_up_although_it_knows_only_one_key_and_owns_no_slot() {
+    play_wiped_added_depot(&[1, 2, 3], 20);
+}
+
+#[test]
+fn wiped_added_depot_catches_up_although_it_knows_no_key_and_owns_no_slot() {
+    play_wiped_added_depot(&[1, 2, 3, 0], 5);
 }
 
 #[test]
