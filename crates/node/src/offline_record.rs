@@ -35,9 +35,9 @@ struct Content {
     /// The height of the data directory when `last_ticket` or `state` last changed.
     height: u64,
     state: OfflineState,
-    /// Whether a person has decided about a scan at this node. In a record of release 0.4.0, the padding supplies this field
-    /// and the next.
-    has_decision: bool,
+    /// Whether it is known that no person has decided about a scan at this node. Release 0.4.0 had withdrawals and did not
+    /// record them, so the padding of its record supplies `false`, and the next field.
+    has_no_decision: bool,
     decision_loss: DecisionLoss,
 }
 
@@ -68,7 +68,7 @@ impl DecisionLoss {
 impl Content {
     fn new(owner: Digest, last_ticket: SubmissionNumber, height: u64) -> Self {
         let (state, decision_loss) = (OfflineState::default(), DecisionLoss::Nothing);
-        Self { version: FORMAT_VERSION, owner, last_ticket, height, state, has_decision: false, decision_loss }
+        Self { version: FORMAT_VERSION, owner, last_ticket, height, state, has_no_decision: true, decision_loss }
     }
 
     fn get_position(&self) -> DiskPosition {
@@ -99,9 +99,11 @@ impl OfflineRecord {
         let stored = record.run_with_file(|file| sync_parent_directory(&record.path).and(read_content(file)))?;
         let trusted = stored.filter(|it| (it.version, it.owner) == (FORMAT_VERSION, owner) && !is_copy);
         record.is_disk_current = trusted.is_some_and(|it| content.get_position().covers(it.get_position()));
-        record.content.has_decision = trusted.is_some_and(|it| it.has_decision);
+        record.content.has_no_decision = trusted.is_none_or(|it| it.has_no_decision);
+        // Without the offline counter, release 0.4.0 recorded no ticket, so even an empty directory can cover its record.
+        let has_all_decisions = record.is_disk_current && (last_ticket, height) != (0, 0);
         record.content.decision_loss = match trusted {
-            Some(it) if record.is_disk_current || !it.has_decision => it.decision_loss,
+            Some(it) if has_all_decisions || it.has_no_decision => it.decision_loss,
             None if is_new_key => DecisionLoss::BelowKeyChange,
             _ => DecisionLoss::BelowRecovery,
         };
@@ -123,7 +125,7 @@ impl OfflineRecord {
 
     /// Returns whether the data directory is known to be a backup, and may predate a decision about one of its scans.
     pub fn may_backup_lack_decision(&self) -> bool {
-        self.content.has_decision && self.content.decision_loss == DecisionLoss::BelowRecovery
+        !self.content.has_no_decision && self.content.decision_loss == DecisionLoss::BelowRecovery
     }
 
     /// Records that only decisions about scans whose first try was below `height` may be lost.
@@ -144,8 +146,9 @@ impl OfflineRecord {
         height: u64,
         has_decision: bool,
     ) -> Result<(), OfflineRecordError> {
-        let (height, has_decision) = (height.max(self.content.height), has_decision || self.content.has_decision);
-        self.write_content(Content { last_ticket, height, has_decision, ..self.content })
+        let (height, has_no_decision) =
+            (height.max(self.content.height), !has_decision && self.content.has_no_decision);
+        self.write_content(Content { last_ticket, height, has_no_decision, ..self.content })
     }
 
     fn write_content(&mut self, content: Content) -> Result<(), OfflineRecordError> {
@@ -244,10 +247,23 @@ mod tests {
     }
 
     #[test]
-    fn record_of_release_0_4_0_has_no_decision_and_no_loss() {
-        let (state, mut bytes) = (OfflineState { is_open: true, awaits_resend: false }, vec![0; RECORD_BYTES - 4]);
-        postcard::to_slice(&(1u8, [7u8; 32], 300u64, 9000u64, state), &mut bytes).unwrap();
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        assert!(decode_content(&bytes) == Some(Content { state, ..Content::new([7; 32], 300, 9000) }));
+    fn record_of_release_0_4_0_shows_a_loss_of_decisions_unless_the_directory_is_current() {
+        let (directory, public_key) = (tempfile::tempdir().unwrap(), SecretKey::from_seed(&[1; 32]).public_key());
+        let (path, state) = (directory.path().join("node.key"), OfflineState { is_open: true, awaits_resend: false });
+        for (recorded_position, position, expected_loss) in [
+            ((300_u64, 9000_u64), (300, 9000), DecisionLoss::Nothing),
+            ((300, 9000), (299, 9000), DecisionLoss::BelowRecovery),
+            ((300, 9000), (0, 0), DecisionLoss::BelowRecovery),
+            ((0, 0), (0, 0), DecisionLoss::BelowRecovery),
+        ] {
+            let mut bytes = vec![0; RECORD_BYTES - 4];
+            postcard::to_slice(&(1_u8, hash_owner(&public_key, [0; 32]), recorded_position, state), &mut bytes)
+                .unwrap();
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+            assert!(decode_content(&bytes).unwrap().state == state);
+            std::fs::write(get_record_path(&path), bytes).unwrap();
+            let record = OfflineRecord::open(&path, (&public_key, [0; 32]), position, (false, false)).unwrap();
+            assert_eq!(record.get_decision_loss(), expected_loss, "{recorded_position:?}, {position:?}");
+        }
     }
 }
