@@ -16,7 +16,14 @@ nodes every disk counted as lost.
 | `FS_IOC_FIEMAP`, which an overlay passes to its upper layer (chosen) | tmpfs has no extents and refuses it. An overlay on the test machine's disk is accepted. |
 
 A disk file system on a RAM device, such as ext4 on zram, passed that check. The node now follows the device through sysfs, down through mapped and loop devices
-(`block_device_is_in_memory_if_it_or_a_device_below_it_is`, on a directory that imitates sysfs; no zram device was mounted). Btrfs reports no block device, so it still passes on one.
+(`block_device_is_in_memory_if_it_or_a_device_below_it_is`, on a directory that imitates sysfs; no zram device was mounted).
+
+Btrfs and overlays report no block device. For Btrfs the node now asks for the file system's id, and follows the devices that sysfs lists under it. For an overlay it also examines the `upperdir` of
+`/proc/self/mountinfo`, if that path is visible (`upper_directory_of_an_overlay_is_found_by_its_device`). The tests' user namespace cannot mount a block device, so those two were checked by a model with `node --check`
+on loop devices, whose files were on a tmpfs and on the disk.
+
+**What no check can see.** A host may hide what lies below the file system: a virtual machine's disk, a container's upper layer, a root without `/sys`. Until the power fails, every call then returns the same on RAM as on a disk.
+Refusing whatever is not proved durable would refuse every container and virtual machine, and prove nothing, since a disk may ignore `fsync` too. The node takes the lost record for a lost disk, so it does not vote twice.
 
 ## A search stopped the node
 

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use rustix::fs::{major, minor};
@@ -16,6 +16,7 @@ pub(crate) const FAT_TYPE: u32 = 0x4d44;
 pub(crate) const EXFAT_TYPE: u32 = 0x2011_bab0;
 pub(crate) const TMPFS_TYPE: u32 = 0x0102_1994;
 pub(crate) const OVERLAY_TYPE: u32 = 0x794c_7630;
+const BTRFS_TYPE: u32 = 0x9123_683e;
 const RAMFS_TYPE: u32 = 0x8584_58f6;
 
 /// What no copy of a file has. The inode number alone does not suffice, since file systems reuse it. The default is the id
@@ -82,7 +83,9 @@ impl FileSystem {
         let kind = rustix::fs::statfs(directory)?.f_type as u32;
         let device = directory.metadata()?.dev();
         let is_in_memory = match kind {
-            OVERLAY_TYPE => file.is_some_and(|file| !has_disk_extents(file)),
+            OVERLAY_TYPE => file.is_some_and(|file| !has_disk_extents(file) || is_upper_layer_in_memory(device)),
+            BTRFS_TYPE => read_btrfs_uuid(directory)
+                .is_some_and(|uuid| has_memory_device(&Path::new("/sys/fs/btrfs").join(uuid).join("devices"))),
             TMPFS_TYPE | RAMFS_TYPE => true,
             _ => is_memory_device(Path::new(&format!("/sys/dev/block/{}:{}", major(device), minor(device)))),
         };
@@ -95,14 +98,42 @@ impl FileSystem {
 pub(crate) fn is_memory_device(path: &Path) -> bool {
     let Ok(path) = path.canonicalize() else { return false };
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let mut lower_devices = fs::read_dir(path.join("slaves")).into_iter().flatten().flatten();
     let is_file_in_memory = |file_path: String| {
         FileSystem::read(&Path::new(file_path.trim_end()).with_file_name(""), None).is_ok_and(|it| it.is_in_memory)
     };
     name.starts_with("zram")
         || name.starts_with("ram")
-        || lower_devices.any(|device| is_memory_device(&device.path()))
+        || has_memory_device(&path.join("slaves"))
         || fs::read_to_string(path.join("loop/backing_file")).is_ok_and(is_file_in_memory)
+}
+
+/// Returns whether one of the block devices that the sysfs directory `path` lists is known to keep its data in memory.
+fn has_memory_device(path: &Path) -> bool {
+    fs::read_dir(path).into_iter().flatten().flatten().any(|device| is_memory_device(&device.path()))
+}
+
+/// Returns the name in sysfs of the Btrfs file system of `directory`. Its `st_dev` names no block device.
+fn read_btrfs_uuid(directory: &Path) -> Option<String> {
+    // `struct btrfs_ioctl_fs_info_args`, whose `fsid` follows two 64-bit fields.
+    let (file, mut reply) = (File::open(directory).ok()?, [0_u8; 1024]);
+    // SAFETY: the descriptor is open, and `BTRFS_IOC_FS_INFO` writes only these 1,024 bytes.
+    let result = unsafe { libc::ioctl(file.as_raw_fd(), libc::_IOR::<[u8; 1024]>(0x94, 31), &raw mut reply) };
+    (result == 0).then(|| [16..20, 20..22, 22..24, 24..26, 26..32].map(|range| hex::encode(&reply[range])).join("-"))
+}
+
+/// Returns whether the upper directory of the overlay `device` is visible, and known to be in memory.
+fn is_upper_layer_in_memory(device: u64) -> bool {
+    let mounts = fs::read("/proc/self/mountinfo").unwrap_or_default();
+    let directory = find_upper_directory(&String::from_utf8_lossy(&mounts), device);
+    directory.is_some_and(|path| FileSystem::read(&path, None).is_ok_and(|it| it.is_in_memory))
+}
+
+/// Returns the `upperdir` of `device` in `mounts`, the content of `/proc/self/mountinfo`, if it is an absolute path.
+pub(crate) fn find_upper_directory(mounts: &str, device: u64) -> Option<PathBuf> {
+    let device_name = format!("{}:{}", major(device), minor(device));
+    let options = mounts.lines().find(|line| line.split(' ').nth(2) == Some(&device_name))?.rsplit(' ').next()?;
+    let path = options.split(',').find_map(|option| option.strip_prefix("upperdir="))?;
+    path.starts_with('/').then(|| path.replace(r"\040", " ").into())
 }
 
 /// Returns whether `file` supports `FS_IOC_FIEMAP`. An overlay passes that request to its upper layer, whose type it hides.

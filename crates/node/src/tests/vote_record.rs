@@ -13,7 +13,9 @@ use slotledger_replica::WriteBatch;
 use super::faulty_disk::{Fault, FaultyDisk, Operation};
 use super::fixture::{Depot, create_key};
 use super::storage::open_storage;
-use crate::file_id::{EXFAT_TYPE, FAT_TYPE, FileId, FileSystem, OVERLAY_TYPE, TMPFS_TYPE, is_memory_device};
+use crate::file_id::{
+    EXFAT_TYPE, FAT_TYPE, FileId, FileSystem, OVERLAY_TYPE, TMPFS_TYPE, find_upper_directory, is_memory_device,
+};
 use crate::vote_record::VoteFiles;
 use crate::{Config, adopt_vote_record, create_vote_record, move_founding_marker, record_join};
 
@@ -146,6 +148,16 @@ fn block_device_is_in_memory_if_it_or_a_device_below_it_is() {
     ] {
         assert_eq!(is_memory_device(&create_path(path)), is_expected, "{path}");
     }
+}
+
+#[test]
+fn upper_directory_of_an_overlay_is_found_by_its_device() {
+    let mounts = r"32 2 254:0 / / rw,relatime - ext4 /dev/vda rw
+40 32 0:51 / /etc/slotledger rw shared:7 - overlay overlay rw,lowerdir=/ro,upperdir=/mnt/zram\0400/upper,workdir=/mnt/work
+41 32 0:5 / /srv rw - overlay overlay rw,lowerdir=keys,upperdir=layers/upper,workdir=layers/work";
+    let find_directory = |major, minor| find_upper_directory(mounts, rustix::fs::makedev(major, minor));
+    assert_eq!(find_directory(0, 51), Some("/mnt/zram 0/upper".into()));
+    assert_eq!([find_directory(254, 0), find_directory(0, 5), find_directory(0, 6)], [None, None, None]);
 }
 
 #[test]
