@@ -52,4 +52,4 @@ Ninety minutes of 150 depots, seed 91002: 0.7 entries/s, ten minutes at 40, cras
 - `scenarios/long/day.toml` now has the limit, but two runs of it were stopped unfinished on an overloaded machine.
 - Three nodes of four have no slack: all are near an empty budget, and each handover then waits 10 s for a rested candidate.
 - A leader does not know the others' budgets. A coordinator that leaves out its turn costs 3.6 s, and an exhausted relay looks like a lossy one.
-- The marker is a file. Deleting it, or restoring an image from before it, grants 22.5 s once, unless the node was off for the four minutes that earn them.
+- An image of the whole disk from before the marker grants 22.5 s once ([a deleted or restored file does not](bug-airtime-file.md)), unless the node was off for the four minutes that earn them.

@@ -69,9 +69,16 @@ fn airtime_budget_is_in_the_status_and_a_power_cut_does_not_refill_it() {
     assert_eq!((budget.limit_percent, budget.capacity_us), (10, 45_000_000));
     assert!(budget.available_us > BOOT_BUDGET_US / 2, "{budget:?}");
     cluster.kill_node(0).unwrap();
-    assert!(cluster.directory().get_node_directory(0).join("node.airtime").exists());
     cluster.start_node(0).unwrap();
     let budget = read_budget(&cluster);
+    assert!(budget.available_us < BOOT_BUDGET_US / 4, "{budget:?}");
+    // The node has voted by then, so its next start is not the first of its key.
+    let entry = serde_json::json!({"kind": "receive", "item": "rice", "quantity": 5});
+    assert!(cluster.commit_entry(1, "a", &entry).is_applied());
+    cluster.kill_node(1).unwrap();
+    std::fs::remove_file(cluster.directory().get_node_directory(1).join("node.airtime")).unwrap();
+    cluster.start_node(1).unwrap();
+    let budget = wait_until("the status has a budget", || cluster.get_client(1).get_status().ok()?.core.airtime);
     assert!(budget.available_us < BOOT_BUDGET_US / 4, "{budget:?}");
 }
 
