@@ -25,3 +25,11 @@ partly because a boot reads the stored 3.3 MB at once. `restore` of one day on t
 
 No test fails without the first change: a bound between 71 and 76 MiB would depend on the executable's size. That of `restore` is 96 MiB.
 The laggard's remainder is its second state. That of `restore` is one state, two registers of the genesis, a segment of 8 MiB, and the last checkpoint's state.
+
+**Options for the second state, by calculation only.** Decoding the stream only at its end would pass the test, which stops before the last segment, and leave the same peak at the installation.
+Households are bit-packed, so only the stream's own coder shrinks them. Leaves that stay coded until they are read would take about 8 MiB instead of 19, and a busy node already has 56 to 60.
+Only dropping the old state first suffices. The node would have to stop its core, and start again from the downloaded file.
+
+**Third attempt at `restore`, kept.** It held the last checkpoint's state to the end, which is a second state after any long history. It now writes that checkpoint when it passes it, and drops its copy of the genesis.
+The verification keeps only the certificates of a segment. On three days with a checkpoint every 32 blocks, the peak fell from 98 to 82 MiB (dev profile, one run each, 24 and 27 MiB of it the executable).
+A year was not measured again. The rest is a state of about 30 MiB, a segment of 8, the archive's register, and the test's blocks of 5,000 issues. Streaming the segment and dropping that register would leave about 70, by calculation.

@@ -147,6 +147,15 @@ fn download_state(history: &History, old_ledger: &Ledger, options: Options) -> V
     std::iter::from_fn(download_segment).filter_map(get_bytes).flatten().collect()
 }
 
+/// Changes the configuration file of node 0, and returns its content.
+fn set_checkpoint_interval(history: &History, block_count: u64) -> Config {
+    let mut config = load_config(&history.directory, 0);
+    config.options.checkpoint_interval_blocks = block_count.try_into().ok();
+    fs::write(history.directory.get_node_directory(0).join(NODE_CONFIG_FILE), toml::to_string(&config).unwrap())
+        .unwrap();
+    config
+}
+
 /// The node restarts just before the end of its download, which would take 20 minutes by radio.
 #[test]
 #[should_panic(expected = "known bug: a download exceeds 64 MiB")]
@@ -156,10 +165,7 @@ fn node_that_downloads_a_checkpoint_stays_within_64_mib() {
     (0..3).for_each(|_| history.issue_rations());
     // A node keeps its last blocks in memory, and real ones are small.
     (0..64).for_each(|_| history.append_block(Vec::new()));
-    let config_path = history.directory.get_node_directory(0).join(NODE_CONFIG_FILE);
-    let mut config = Config::load(&config_path).unwrap();
-    config.options.checkpoint_interval_blocks = CHECKPOINT_INTERVAL_BLOCKS.try_into().ok();
-    fs::write(&config_path, toml::to_string(&config).unwrap()).unwrap();
+    let config = set_checkpoint_interval(&history, CHECKPOINT_INTERVAL_BLOCKS);
     restore(&config, history.blocks.iter().cloned().map(Ok::<_, Infallible>)).unwrap();
     let old_ledger = history.ledger.clone();
     history.issue_rations();
@@ -200,6 +206,8 @@ fn restore_stays_within_64_mib() {
     history.blocks.iter().for_each(|block| writer.append_block(block.clone()).unwrap());
     writer.finish().unwrap().into_inner().unwrap();
 
+    // The state of the last checkpoint shares no household with the last state.
+    set_checkpoint_interval(&history, 64);
     let mut command = create_command(&history.directory.get_node_directory(0));
     let mut child =
         command.arg("restore").arg(path).args(["--config", NODE_CONFIG_FILE]).stdout(Stdio::null()).spawn().unwrap();

@@ -44,7 +44,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             .with_context(|| format!("cannot act as the owner of {}", config.data_dir.display()))?;
     }
     let bar = create_progress_bar("restoring", archive.get_height());
-    let blocks = archive.segments().iter().flat_map(|segment| {
+    let mut blocks = archive.segments().iter().flat_map(|segment| {
         bar.set_position(segment.first_height);
         let (blocks, error) = match archive.iter_blocks(segment) {
             Ok(blocks) => (Some(blocks), None),
@@ -52,6 +52,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         };
         blocks.into_iter().flatten().chain(error).map(|block| block.map(|block| block.certified))
     });
+    // This gives the iterator its length. `restore` stops at the first error, so no block before one is missing.
+    let blocks = (0..archive.get_height()).map(|_| blocks.next().expect("the segments have every height"));
     let (summary, loss) =
         if arguments.accept_loss { restore_with_loss(&config, blocks)? } else { (restore(&config, blocks)?, None) };
     drop(bar);

@@ -86,6 +86,7 @@ pub enum RestoreError<E> {
 ///
 /// The hash chain links each block to a later one whose certificate is checked: the last of its transaction, or one
 /// that changes the committee or is a checkpoint. The caller must have verified the other certificates of `blocks`.
+/// Their `size_hint` spares it the checkpoints before the last.
 pub fn restore<E>(
     config: &Config,
     blocks: impl IntoIterator<Item = Result<CertifiedBlock, E>>,
@@ -108,7 +109,7 @@ fn rebuild_database<E>(
 ) -> Result<(RestoreSummary, Option<Loss>), RestoreError<E>> {
     let (genesis, directory) = (config.load_genesis()?, &config.data_dir);
     let mut old_database = OldDatabase::open(directory, &genesis, config.index)?;
-    let (replacement, mut writer) = Replacement::create(directory, &genesis, config.index)?;
+    let (mut replacement, mut writer) = Replacement::create(directory, &genesis, config.index)?;
     let stored_height = old_database.read_height()?;
     let voting_state = old_database.read_voting_state()?;
     let committed = replacement.create_committed_entries()?;
@@ -129,6 +130,7 @@ fn rebuild_database<E>(
         batch.abandoned_tickets = std::mem::replace(&mut submissions.pending, later_entries).into_keys().collect();
     }
     let mut ledger = Ledger::new(&genesis);
+    drop(genesis);
     let is_last_sender = is_complete && old_database.is_last_sender()?;
     let mut resolver = OwnEntryResolver {
         // In an incomplete database, any entry after the last committed submission may be a pending one.
@@ -137,9 +139,10 @@ fn rebuild_database<E>(
         queue: PendingQueue::new(config.index, &ledger, submissions.pending, is_last_sender),
         committed,
     };
-    let mut merger =
-        BlockMerger { old_database: &old_database, blocks: blocks.into_iter(), gaps, previous_height, filled_count: 0 };
-    let (mut batch_size, mut checkpoint, scheme) = (0, None, Scheme::bls());
+    let blocks = blocks.into_iter();
+    let min_last_height = previous_height.max(blocks.size_hint().0 as u64);
+    let mut merger = BlockMerger { old_database: &old_database, blocks, gaps, previous_height, filled_count: 0 };
+    let (mut batch_size, scheme) = (0, Scheme::bls());
     let mut old_position =
         is_complete.then_some(DiskPosition { last_ticket: submissions.max_ticket, height: previous_height });
     let mut next_block = merger.take_block(1)?;
@@ -161,13 +164,17 @@ fn rebuild_database<E>(
         // Another disk has sent such an entry, so the old database is a backup.
         let is_unmatched = |own: &OwnEntry| own.ticket.is_none() && !own.entry.decode().is_system();
         old_position.take_if(|_| height > previous_height && commit.own_entries.iter().any(is_unmatched));
-        if is_checkpoint {
-            checkpoint = Some(CertifiedState { ledger: ledger.clone(), proof: commit.get_proof() });
-        }
+        // Only the last checkpoint is needed. It is written at once, since keeping it would take the memory of a second state.
+        let is_last_checkpoint =
+            is_checkpoint && !(height + 1..=min_last_height).any(|it| config.options.is_checkpoint_height(it));
+        let proof = is_last_checkpoint.then(|| commit.get_proof());
         batch.chain_steps.push(ChainStep::Commit(commit.into()));
-        if is_last {
+        if is_last || is_last_checkpoint {
             write_batch(&mut writer, &mut batch)?;
             batch_size = 0;
+        }
+        if let Some(proof) = proof {
+            replacement.write_checkpoint(&CertifiedState { ledger: ledger.clone(), proof })?;
         }
     }
     let height = ledger.height();
@@ -183,8 +190,8 @@ fn rebuild_database<E>(
     // The added blocks would let the backup of a former disk pass for one that has every offline entry.
     invalidate_record_unless_covered(&config.secret_key_file, old_position)?;
     let (_directory_lock, copy_directory) = replacement.commit(writer, old_database, &ledger, config.index)?;
-    let checkpoints = Checkpoints::open(directory, &Reader::open(directory)?)?;
-    checkpoint.iter().try_for_each(|state| checkpoints.write_state(state))?;
+    // That deletes the damaged checkpoints, and the base of a gap that is now filled.
+    Checkpoints::open(directory, &Reader::open(directory)?)?;
     if height > 0 {
         write_snapshot(directory, &ledger)?;
     }

@@ -148,7 +148,7 @@ impl Checkpoints {
         Ok(read_base_state(&self.directory, height, genesis_ledger)?.0)
     }
 
-    fn get_path(&self, height: u64) -> PathBuf {
+    pub(super) fn get_path(&self, height: u64) -> PathBuf {
         self.directory.join(get_file_name(height))
     }
 }

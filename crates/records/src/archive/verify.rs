@@ -9,7 +9,7 @@ use std::io::{Read, Seek};
 use rayon::prelude::*;
 use serde::Serialize;
 use slotledger_crypto::{Digest, Scheme};
-use slotledger_ledger::{CertifiedBlock, Committee, Date, Genesis};
+use slotledger_ledger::{Block, CertifiedBlock, Committee, Date, Genesis};
 
 use super::{
     error::ArchiveError,
@@ -120,7 +120,8 @@ impl SegmentVerifier<'_> {
         let hash_result = self.verify_hashes(segment, bytes, |block| {
             let height = block.block.height;
             if height == segment.get_last_height() || certificate_check.includes_height(height) {
-                blocks.push(block);
+                // The entries of a whole segment would take several times its size.
+                blocks.push(CertifiedBlock { block: Block { height, batches: Vec::new() }, ..block });
             }
         });
         let find_error = |block: &CertifiedBlock| {
