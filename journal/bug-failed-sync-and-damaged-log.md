@@ -43,7 +43,7 @@ a failed sync left the database without a log. And `restore` failed on the rollb
 ## What remains
 
 A power cut followed by damage to the log's last transaction looks like a torn write. If that transaction holds only votes
-or blocks, the database is rolled back like an old disk. Damage to a page of `ledger.db` is found when it is read.
+or blocks, the database is rolled back like an old disk. One with a client's entry is [repaired](bug-damaged-last-transaction.md). Damage to a page of `ledger.db` is found when it is read.
 
 ## Tests
 

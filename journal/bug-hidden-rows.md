@@ -17,7 +17,9 @@ failed read in `PRAGMA integrity_check` for damage, which the seeded test of dis
 A tester then hid a row of `effects`, and entries without an id lost their date and movements. That lookup, the comparison with
 the latest orphans and the search for a book quantity now use both b-trees too.
 
-**What remains.** Damage that reaches a small table while the node runs is found at its next start.
+**Damage while the node runs.** The comparison at the start did not protect a running node: a hidden row of `daily_issues`, `gaps`, `committees` or `variables` changed its answers until then.
+Each read of those tables, and of `issue_dates`, now compares the keys that it touches in both b-trees. That is two more lookups in small trees, and was not timed. A periodic `integrity_check` would
+only have shortened the time of wrong answers. Damage to a page that nothing reads is still found later, and changes no answer meanwhile. The test is `bit_that_flips_after_the_start_gives_an_error_or_the_intact_answers`.
 
 **Test.** `crates/node/src/tests/hidden_rows.rs` flips bits in the header and the cells of every table and index.
 

@@ -15,7 +15,7 @@ that write has the same window. What matters is therefore whether anything irrep
 
 | The transaction has | Second write before anybody learns of it | After the damage |
 |---|---|---|
-| A client's entry | `ledger.db-count` | The node refuses to start, and names the damage |
+| A client's entry | `ledger.db-count` | The node [repairs the log](bug-damaged-last-transaction.md) from the copy in that file |
 | A vote | `node.votes` | The directory counts as an old copy, and the recorded vote binds the node |
 | Only blocks | None | The node fetches them again, and serves no current read until it has caught up |
 
@@ -39,6 +39,6 @@ Binding the database to its inode was considered. A backup that is written over 
 | Loss | A fix that remains possible |
 |---|---|
 | A false `absent` | None. |
-| Damage to the last transaction | A client's entry in it is detected but lost. A second copy of every pending entry, as `node.unbooked` keeps of offline ones, would restore it for one more write. |
+| Damage to the last transaction | It is built: a second copy restores a transaction with a client's entry. |
 | An old log that is cut short | None, since those releases have written the log. |
 | A deleted `node.offline` | The two histories are equal only because no other file has its content. A copy of it in `node.votes` would tell the deletion of one file from a restored backup, for one more sync for each offline entry. A copy of the whole key directory stays ambiguous. |

@@ -15,7 +15,7 @@ use rusqlite::Connection;
 
 use super::error::StorageFault;
 use super::files::{COUNT_FILE, DATABASE_FILE, WAL_FILE, get_file_bytes, open_read_only};
-use super::rows::{append_checksum, select_variable, store_variable, strip_checksum};
+use super::rows::{append_checksum, select_unchecked_variable, store_variable, strip_checksum};
 
 const GENERATION: &str = "wal_generation";
 const TRANSACTION_COUNT: &str = "transaction_count";
@@ -37,12 +37,12 @@ impl Counters {
         }
         if connection.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? < FIXED_WIDTH_VERSION {
             return Ok(Self {
-                generation: select_variable(connection, GENERATION)?.unwrap_or(0),
+                generation: select_unchecked_variable(connection, GENERATION)?.unwrap_or(0),
                 transaction_count: 0,
             });
         }
         let select_counter = |name| {
-            let value = select_variable(connection, name)?.map(u64::from_le_bytes);
+            let value = select_unchecked_variable(connection, name)?.map(u64::from_le_bytes);
             value.ok_or_else(|| StorageFault::Corrupt(format!("the variable {name} is missing")))
         };
         Ok(Self { generation: select_counter(GENERATION)?, transaction_count: select_counter(TRANSACTION_COUNT)? })
@@ -60,11 +60,11 @@ pub(super) fn store_height(connection: &Connection, height: u64) -> Result<(), S
 }
 
 pub(super) fn select_height(connection: &Connection) -> Result<Option<u64>, StorageFault> {
-    Ok(select_variable(connection, HEIGHT)?.map(u64::from_le_bytes))
+    Ok(select_unchecked_variable(connection, HEIGHT)?.map(u64::from_le_bytes))
 }
 
 /// The copy of the transaction count. It is written after the transaction's sync, so it never exceeds the database's.
-pub(super) struct CountFile(File);
+pub(super) struct CountFile(pub File);
 
 impl CountFile {
     pub fn open(directory: &Path) -> Result<Self, StorageFault> {
@@ -80,13 +80,19 @@ impl CountFile {
     }
 }
 
+/// Returns no bytes for a missing file.
+pub(super) fn read_count_file(directory: &Path) -> Result<Vec<u8>, StorageFault> {
+    match fs::read(directory.join(COUNT_FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        result => Ok(result?),
+    }
+}
+
 /// Returns 0 if the copy is missing or damaged, as after a power cut during its creation.
 fn read_confirmed_count(directory: &Path) -> Result<u64, StorageFault> {
-    let bytes = match fs::read(directory.join(COUNT_FILE)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
-        result => result?,
-    };
-    Ok(strip_checksum(&[], &bytes).and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes))
+    let bytes = read_count_file(directory)?;
+    let count_bytes = bytes.get(..size_of::<u64>() + size_of::<u32>()).and_then(|bytes| strip_checksum(&[], bytes));
+    Ok(count_bytes.and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes))
 }
 
 /// Call it before the writer opens the database: that connection would move a mismatched log into the file.

@@ -7,6 +7,7 @@ use slotledger_core_api::Commit;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Beneficiary, Date, Entry, ItemIndex, Ledger, Movement, MovementKind, Reverse};
 
+use super::copies::compare_keys;
 use super::daily_quantities::{
     DateKey, Quantities, add_quantities, create_date_key, select_dates, select_first_date, sum_quantities,
 };
@@ -154,8 +155,7 @@ pub(super) fn migrate_to_version_5(connection: &Connection, version: u32, ledger
 /// Follows a block of `date`, whose day is the last partial one after a gap.
 fn follow_date(connection: &Connection, date: DateKey) -> Result<(), StorageFault> {
     // Rule version 1 keeps no record of a set-back, so the dates before one cannot be corrected.
-    let mut statement = connection.prepare_cached("SELECT 1 FROM daily_issues WHERE date > ?1")?;
-    if statement.exists([date])? {
+    if select_first_date(connection, date + 1)?.is_some() {
         delete_issues(connection)?;
     }
     if select_variable(connection, FIRST_WHOLE_DATE)? == Some(NO_DATE) {
@@ -169,6 +169,9 @@ fn select_issue_date(
     depot: NodeIndex,
     sequence: u64,
 ) -> Result<Option<(DateKey, Category)>, StorageFault> {
+    let key_query =
+        "SELECT sequence FROM {issue_dates} WHERE depot = ?1 AND sequence <= ?2 ORDER BY sequence DESC LIMIT 1";
+    compare_keys(connection, key_query, (depot, sequence))?;
     let query = "SELECT * FROM issue_dates WHERE depot = ?1 AND sequence <= ?2 ORDER BY sequence DESC LIMIT 1";
     let row =
         connection.prepare_cached(query)?.query_and_then((depot, sequence), decode_issue_date)?.next().transpose()?;

@@ -7,6 +7,7 @@ use slotledger_core_api::Commit;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Date, ItemIndex};
 
+use super::copies::compare_keys;
 use super::error::StorageFault;
 use super::rows::{decode_value, encode_value};
 
@@ -29,6 +30,7 @@ pub(super) fn add_quantities(
     depot: NodeIndex,
     changes: impl IntoIterator<Item = (ItemIndex, i64)>,
 ) -> Result<(), StorageFault> {
+    compare_keys(connection, "SELECT 1 FROM {daily_issues} WHERE date = ?1 AND depot = ?2", (date, depot))?;
     let mut select = connection.prepare_cached("SELECT data FROM daily_issues WHERE date = ?1 AND depot = ?2")?;
     let data: Option<Vec<u8>> = select.query_map((date, depot), |row| row.get(0))?.next().transpose()?;
     let mut quantities = data.map(|data| decode_row(date, depot, &data)).transpose()?.unwrap_or_default();
@@ -47,6 +49,7 @@ pub(super) fn sum_quantities(
     date: DateKey,
     totals: &mut Quantities,
 ) -> Result<(), StorageFault> {
+    compare_keys(connection, "SELECT depot FROM {daily_issues} WHERE date = ?1 ORDER BY depot", [date])?;
     let mut statement = connection.prepare_cached("SELECT depot, data FROM daily_issues WHERE date = ?1")?;
     for row in statement.query_map([date], |row| row.try_into())? {
         let (depot, data): (NodeIndex, Vec<u8>) = row?;
@@ -60,6 +63,7 @@ pub(super) fn sum_quantities(
 
 /// Returns the lowest key from `min_date` on.
 pub(super) fn select_first_date(connection: &Connection, min_date: DateKey) -> Result<Option<DateKey>, StorageFault> {
+    compare_keys(connection, "SELECT date FROM {daily_issues} WHERE date >= ?1 ORDER BY date LIMIT 1", [min_date])?;
     let mut statement = connection.prepare_cached("SELECT min(date) FROM daily_issues WHERE date >= ?1")?;
     Ok(statement.query_row([min_date], |row| row.get(0))?)
 }

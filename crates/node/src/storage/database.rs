@@ -14,7 +14,7 @@ use super::error::StorageFault;
 use super::files::{DATABASE_FILE, WAL_FILE, get_file_bytes, open_read_only, sync_directory};
 use super::migrations::{FORMAT_VERSION, VERSION_1_SCHEMA, migrate_database};
 use super::transaction::insert_committee;
-use super::{vfs, wal};
+use super::{frame_copy, vfs, wal};
 
 /// Marks the database file as this program's: "SLDG".
 const APPLICATION_ID: u32 = 0x534c_4447;
@@ -38,6 +38,7 @@ pub(crate) fn predates_offline_counter(directory: &Path) -> bool {
 
 /// Checks what the last process left, and makes it durable. A new database gets format version 1.
 pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeIndex) -> Result<Connection, StorageFault> {
+    frame_copy::repair_log(directory)?;
     check_counters(directory)?;
     wal::check_frames(directory)?;
     wal::rewrite_log(directory)?;
@@ -55,7 +56,7 @@ pub(super) fn open_database(directory: &Path, genesis: &Genesis, depot: NodeInde
         "PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON;
          PRAGMA wal_autocheckpoint = 0; PRAGMA cache_size = -1024; PRAGMA journal_size_limit = 8388608;",
     )?;
-    connection.set_prepared_statement_cache_capacity(32);
+    connection.set_prepared_statement_cache_capacity(48);
     let version = read_version(&connection, genesis, depot)?;
     // SQLite has created the log by now, and ignores a failed sync of its directory.
     sync_directory(directory)?;

@@ -12,7 +12,7 @@ use slotledger_ledger::{
 };
 use slotledger_replica::{Candidate, Gap, Store, Submission, SubmissionState};
 
-use super::copies::{run_twice, select_twice};
+use super::copies::{compare_keys, run_twice, select_twice};
 use super::daily_issues::{IssueTotals, select_issue_totals};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::DATABASE_FILE;
@@ -43,7 +43,7 @@ impl Reader {
             let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
             let connection = Connection::open_with_flags(directory.join(DATABASE_FILE), flags)?;
             connection.execute_batch("PRAGMA cell_size_check = ON; PRAGMA cache_size = -512;")?;
-            connection.set_prepared_statement_cache_capacity(48);
+            connection.set_prepared_statement_cache_capacity(64);
             Ok(Self { directory: directory.into(), connection })
         })
     }
@@ -123,6 +123,8 @@ impl Reader {
             "SELECT height, proof, data FROM committees WHERE height BETWEEN ?1 AND ?2 ORDER BY height LIMIT ?3";
         let [first_key, last_key] = [*heights.start(), *heights.end()].map(|key| key.min(i64::MAX as u64));
         run_in_directory(&self.directory, || {
+            let key_query = "SELECT height FROM {committees} WHERE height BETWEEN ?1 AND ?2 ORDER BY height LIMIT ?3";
+            compare_keys(&self.connection, key_query, (first_key, last_key, limit))?;
             self.connection
                 .prepare_cached(query)?
                 .query_and_then((first_key, last_key, limit), |row| {
@@ -217,7 +219,10 @@ impl Store for Reader {
     type Error = StorageError;
 
     fn get_gaps(&self) -> Result<Vec<Gap>, StorageError> {
-        run_in_directory(&self.directory, || select_gaps(&self.connection))
+        run_in_directory(&self.directory, || {
+            compare_keys(&self.connection, "SELECT height FROM {gaps} ORDER BY height", [])?;
+            select_gaps(&self.connection)
+        })
     }
 
     /// The download needs no checksum, because the core verifies it again.

@@ -12,6 +12,7 @@ use slotledger_crypto::Digest;
 use slotledger_ledger::{BlockSalt, CertifiedBlock, Date, Movement, Outcome};
 use slotledger_replica::{Submission, SubmissionContext};
 
+use super::copies::compare_keys;
 use super::error::StorageFault;
 
 /// Precedes a submission's context. No source starts with it, since it is not valid in UTF-8.
@@ -212,6 +213,15 @@ impl StoredBlock {
 pub(super) const IS_LAST_SENDER: &str = "is_last_sender";
 
 pub(super) fn select_variable<T: DeserializeOwned>(
+    connection: &Connection,
+    name: &str,
+) -> Result<Option<T>, StorageFault> {
+    compare_keys(connection, "SELECT 1 FROM {variables} WHERE name = ?1", [name])?;
+    select_unchecked_variable(connection, name)
+}
+
+/// Like [`select_variable`], for a database whose second b-tree may be damaged.
+pub(super) fn select_unchecked_variable<T: DeserializeOwned>(
     connection: &Connection,
     name: &str,
 ) -> Result<Option<T>, StorageFault> {

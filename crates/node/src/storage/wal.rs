@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::io::{BufReader, ErrorKind, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -51,6 +52,40 @@ pub(super) fn rewrite_log(directory: &Path) -> Result<(), StorageFault> {
         offset += length as u64;
     }
     Ok(log.sync_all()?)
+}
+
+/// Returns the bytes of `log` that have the last transaction of `connection`.
+pub(super) fn find_last_transaction(connection: &Connection, log: &File) -> Result<Range<u64>, StorageFault> {
+    let frame_count: u64 = connection.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
+    let page_bytes: usize = connection.pragma_query_value(None, "page_size", |row| row.get(0))?;
+    let get_offset = |index: u64| HEADER_BYTES as u64 + index * (FRAME_HEADER_BYTES + page_bytes) as u64;
+    // Only the last frame of a transaction has a commit mark.
+    let (mut first_index, mut commit_mark) = (frame_count.saturating_sub(1), [0; 4]);
+    while first_index > 0 {
+        log.read_exact_at(&mut commit_mark, get_offset(first_index - 1) + 4)?;
+        if commit_mark != [0; 4] {
+            break;
+        }
+        first_index -= 1;
+    }
+    Ok(get_offset(first_index)..get_offset(frame_count))
+}
+
+/// Durably writes the committed `frames` at `offset`, if they are of this log and it has other bytes there.
+///
+/// A committed frame changes only when the log restarts, which changes the salt.
+pub(super) fn restore_frames(directory: &Path, offset: u64, frames: &[u8]) -> Result<(), StorageFault> {
+    let Some(log) = open_log(directory)? else { return Ok(()) };
+    let Some(stored_bytes) = log.metadata()?.len().checked_sub(offset) else { return Ok(()) };
+    let (mut salt, mut stored_frames) = ([0; 8], vec![0; stored_bytes.min(frames.len() as u64) as usize]);
+    log.read_exact_at(&mut salt, 16)?;
+    log.read_exact_at(&mut stored_frames, offset)?;
+    if frames.get(8..16) == Some(&salt) && stored_frames != frames {
+        tracing::warn!("repairing a damaged transaction of {WAL_FILE} from its copy; check the disk");
+        log.write_all_at(frames, offset)?;
+        log.sync_all()?;
+    }
+    Ok(())
 }
 
 /// Fails if a synced transaction in the log is damaged. SQLite would silently take that frame for the end of the log.

@@ -12,6 +12,7 @@ use slotledger_replica::WriteBatch;
 use super::counters::{CountFile, Counters, store_height};
 use super::error::{StorageError, StorageFault, run_in_directory};
 use super::files::{DATABASE_FILE, FileStamp, WAL_FILE};
+use super::frame_copy::copy_last_transaction;
 use super::index::updates;
 use super::running_time::{RunningClock, raise_running_time};
 use super::transaction::SqlTransaction;
@@ -28,6 +29,7 @@ pub(crate) struct Writer {
     /// The files as this connection last wrote them.
     database_stamp: FileStamp,
     wal_stamp: FileStamp,
+    wal_file: File,
     counters: Counters,
     pub running_clock: RunningClock,
     count_file: Arc<CountFile>,
@@ -68,6 +70,7 @@ impl Writer {
                 directory: directory.into(),
                 database_stamp: FileStamp::read(directory, DATABASE_FILE)?,
                 wal_stamp: FileStamp::read(directory, WAL_FILE)?,
+                wal_file: File::open(directory.join(WAL_FILE))?,
                 counters: Counters::select(&connection)?,
                 running_clock: RunningClock::start(&connection)?,
                 count_file,
@@ -100,6 +103,9 @@ impl Writer {
             batch.write_to(&mut SqlTransaction(&transaction), &mut self.committee)?;
             transaction.commit()?;
             self.wal_stamp.record_write(&self.directory, WAL_FILE)?;
+            if !batch.submissions.is_empty() {
+                copy_last_transaction(&self.connection, &self.wal_file, &self.count_file.0)?;
+            }
             self.count_file.write_count(self.counters.transaction_count)
         })?;
         self.check_files()?;

@@ -18,7 +18,7 @@ use super::faulty_disk::{Fault, FaultyDisk, Operation, run_with_blocked_syncs, r
 use super::fixture::{Depot, assert_error_contains, wait_until};
 use super::restore::create_pending_submission;
 use super::storage::open_storage;
-use crate::storage::{Reader, StorageError, StorageFault, write_snapshot};
+use crate::storage::{PAGE_BYTES, Reader, StorageError, StorageFault, write_snapshot};
 use crate::{RestoreError, create_founding_marker, restore, restore_with_loss};
 
 /// The environment variable `DISK_FAULT_SEED` names another first seed than 0.
@@ -234,6 +234,34 @@ fn random_faults_with_restarts_lose_nothing_and_damage_is_named() {
     }
     println!("{event_counts:?}");
     assert!(event_counts.values().all(|&count| count > SEED_COUNT / 4), "{event_counts:?}");
+}
+
+#[test]
+fn confirmed_entry_survives_a_power_cut_and_damage_to_the_last_transaction() {
+    let workload = Workload::new();
+    let path = workload.depot.config.data_dir.join("ledger.db-wal");
+    for seed in 0..40 {
+        let generator = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut disk, mut confirmed) = (workload.create_disk(), Progress::default());
+        // The last write accepts an entry. The longer tasks pass a restart of the log.
+        let write_count = seed * WRITES_PER_ENTRY + 1;
+        workload.run_process(&mut disk, Task::Write { write_count, stops_cleanly: false }, None, &mut confirmed);
+        disk.cut_power(generator);
+        let mut bytes = fs::read(&path).unwrap();
+        let frames = bytes[32..].chunks(24 + PAGE_BYTES);
+        let frame_count = frames.take_while(|frame| frame.get(8..16) == Some(&bytes[16..24])).count();
+        // The transaction has the counters and the submission, in more than two pages.
+        let offset = 32 + frame_count * (24 + PAGE_BYTES) - generator.random_range(1..=2 * (24 + PAGE_BYTES));
+        if generator.random() {
+            bytes.truncate(offset);
+        } else {
+            bytes[offset] ^= 1 << generator.random_range(0..8);
+        }
+        fs::write(&path, bytes).unwrap();
+        let task = if seed % 4 == 3 { Task::Restore } else { Task::Write { write_count: 0, stops_cleanly: true } };
+        workload.run_process(&mut FaultyDisk::new(&workload.depot.config.data_dir), task, None, &mut confirmed);
+        assert_eq!(workload.check_database(confirmed).ticket, seed + 1);
+    }
 }
 
 /// Fails each sync of two entries' writes, kills the restart at each of its syncs, and cuts the power.

@@ -16,9 +16,12 @@ use crate::storage::{PAGE_BYTES, Reader, StorageError, SubmissionFilter};
 /// The header of a page and its first cell pointers.
 const HEADER_BYTES: usize = 12;
 
-/// Starts the storage, and returns the results of every kind of search and of the reads that may find no row.
-fn read_answers(depot: &Depot) -> Result<Vec<String>, StorageError> {
-    drop(open_storage(depot)?);
+/// Returns the results of every kind of search and of the reads that may find no row. Unless the node `is_running`, it starts
+/// the storage first.
+fn read_answers(depot: &Depot, is_running: bool) -> Result<Vec<String>, StorageError> {
+    if !is_running {
+        drop(open_storage(depot)?);
+    }
     let reader = Reader::open(&depot.config.data_dir)?;
     let mut answers = Vec::new();
     let edits: [fn(&mut SubmissionFilter); 7] = [
@@ -49,15 +52,28 @@ fn read_answers(depot: &Depot) -> Result<Vec<String>, StorageError> {
     answers.push(format!("{:?}", reader.get_reversal(0)?.map(|reversal| reversal.sequence)));
     answers.push(format!("{:?}", reader.get_issue_totals(&depot.ledger, 7)?.quantities));
     answers.push(reader.get_committee_changes(1..=u64::MAX, u32::MAX)?.len().to_string());
-    answers.push(format!("{:?}", (reader.get_voting_state()?, reader.is_last_sender()?, reader.get_last_ticket()?)));
+    answers.push(format!("{:?}", (reader.is_last_sender()?, reader.get_gaps()?)));
+    // Only a start reads these.
+    if !is_running {
+        answers.push(format!("{:?}", (reader.get_voting_state()?, reader.get_last_ticket()?)));
+    }
     Ok(answers)
 }
 
 #[test]
 fn flipped_bit_in_any_page_gives_an_error_or_the_intact_answers() {
+    check_flipped_bits(false);
+}
+
+#[test]
+fn bit_that_flips_after_the_start_gives_an_error_or_the_intact_answers() {
+    check_flipped_bits(true);
+}
+
+fn check_flipped_bits(is_running: bool) {
     let depot = create_depot_with_submissions();
     let (directory, intact_directory) = (&depot.config.data_dir, depot.directory.path().join("intact"));
-    let (path, expected) = (directory.join("ledger.db"), read_answers(&depot).unwrap());
+    let (path, expected) = (directory.join("ledger.db"), read_answers(&depot, is_running).unwrap());
     assert!(expected.iter().all(|answer| !["[]", "None", "{}", "0"].contains(&answer.as_str())), "{expected:?}");
     // The blocks have hashes, and the schema's text would take most of the time.
     let query = "SELECT rootpage, name FROM sqlite_schema WHERE name != 'blocks'";
@@ -87,7 +103,7 @@ fn flipped_bit_in_any_page_gives_an_error_or_the_intact_answers() {
             bytes[start + offset] ^= 1 << bit;
             fs::write(&path, bytes).unwrap();
             // This disk's syncs take no time.
-            match FaultyDisk::new(directory).run_with_disk(None, || read_answers(&depot)) {
+            match FaultyDisk::new(directory).run_with_disk(None, || read_answers(&depot, is_running)) {
                 Ok(answers) if answers == expected => {}
                 Ok(answers) => failures.push(format!("{name}, offset {offset}, bit {bit}: {answers:?}")),
                 Err(_) => error_count += 1,

@@ -17,13 +17,13 @@ use crate::storage::error::{StorageError, StorageFault, run_in_directory};
 use crate::storage::files::{DATABASE_FILE, WAL_FILE, get_file_bytes, lock_directory, open_read_only};
 use crate::storage::gaps::select_gaps;
 use crate::storage::migrations::VERSION_1_SCHEMA;
-use crate::storage::rows::{IS_LAST_SENDER, StoredBlock, decode_submission, select_variable, strip_checksum};
-use crate::storage::wal;
+use crate::storage::rows::{IS_LAST_SENDER, StoredBlock, decode_submission, select_unchecked_variable, strip_checksum};
+use crate::storage::{frame_copy, wal};
 
 /// The greatest number of damaged submissions that are named one by one.
 const MAX_NAMED_SUBMISSIONS: usize = 20;
 
-/// The locked data directory of a stopped node. Nothing in its database is changed.
+/// The locked data directory of a stopped node. No transaction of its database is changed.
 pub(crate) struct OldDatabase {
     directory: PathBuf,
     connection: Connection,
@@ -41,6 +41,7 @@ impl OldDatabase {
         run_in_directory(directory, || {
             let lock = lock_directory(directory)?;
             finish_replacement(directory)?;
+            frame_copy::repair_log(directory)?;
             let mut losses = Vec::new();
             let check = check_counters(directory).and_then(|()| wal::check_frames(directory));
             let is_log_empty = get_file_bytes(&directory.join(WAL_FILE))? == 0;
@@ -138,8 +139,9 @@ impl OldDatabase {
 
     /// See [`Store::is_last_sender`](slotledger_replica::Store::is_last_sender). `false` is always safe.
     pub fn is_last_sender(&self) -> Result<bool, StorageError> {
-        let value =
-            run_in_directory(&self.directory, || skip_damage(select_variable(&self.connection, IS_LAST_SENDER)));
+        let value = run_in_directory(&self.directory, || {
+            skip_damage(select_unchecked_variable(&self.connection, IS_LAST_SENDER))
+        });
         Ok(self.version == Some(1) || value?.flatten() == Some(true))
     }
 
