@@ -17,6 +17,7 @@ use slotledger_client::EntryStatus;
 use slotledger_cluster::ClusterOptions;
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::Catalog;
+use slotledger_node::Config;
 use slotledger_release::{Time, read_clock};
 use tempfile::TempDir;
 
@@ -359,6 +360,33 @@ fn host_that_has_not_seen_the_later_release_file_refuses_the_earlier_one() {
     ["withdrawn", "later"].into_iter().for_each(|name| valley.create_signed_release(name, "99.0.0"));
     expect_success(valley.install_release(0, "later"));
     assert!(!valley.install_release(1, "withdrawn").status.success(), "known bug: a host accepts a withdrawn release");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the first release trusts the node's files")]
+fn first_release_is_refused_after_the_user_of_the_node_has_replaced_its_ledger() {
+    let (valley, other_valley) = (Valley::start(), Valley::start());
+    other_valley.create_signed_release("usb", "99.0.0");
+    let stick_path = other_valley.get_path("usb").display().to_string();
+    expect_failure(valley.install_release(0, &stick_path), "but the node has the chain");
+    let [config_path, other_config_path] =
+        [&valley, &other_valley].map(|it| it.cluster.directory().get_node_directory(0).join("node.toml"));
+    fs::write(config_path, toml::to_string(&Config::load(&other_config_path).unwrap()).unwrap()).unwrap();
+    let status = valley.install_release(0, &stick_path).status;
+    assert!(!status.success(), "known bug: the first release trusts the node's files");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a takeover splits the quorum")]
+fn takeover_at_half_of_the_hosts_leaves_one_release_with_a_quorum() {
+    let valley = Valley::start();
+    valley.create_signed_release("usb", "99.0.0");
+    for index in 0..NODE_COUNT / 2 {
+        expect_success(valley.install_release(index, "usb"));
+        expect_success(valley.create_takeover_command(index, 2 * HOUR).output().unwrap());
+    }
+    let old_count = (0..NODE_COUNT).filter(|&index| valley.get_version(index, INSTALLED_PATH) == OLD_VERSION).count();
+    assert_ne!(old_count, usize::from(NODE_COUNT / 2), "known bug: a takeover splits the quorum");
 }
 
 #[test]

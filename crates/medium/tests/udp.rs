@@ -160,3 +160,12 @@ fn connect_times_out_without_a_response() {
         UdpRadio::connect(silent_socket.local_addr().unwrap(), 0, RadioParameters::DEFAULT, Duration::from_millis(100));
     assert!(matches!(result, Err(RadioError::Timeout(_))));
 }
+
+#[test]
+#[should_panic(expected = "known bug: the medium has no authentication")]
+fn client_without_a_secret_cannot_take_the_radio_of_a_running_node() {
+    let server = MediumServer::start(&create_config(1.0)).unwrap();
+    let _radio = connect_radio(&server, 0);
+    let result = UdpRadio::connect(server.local_address(), 0, RadioParameters::DEFAULT, TIMEOUT);
+    assert!(result.is_err(), "known bug: the medium has no authentication");
+}

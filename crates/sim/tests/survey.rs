@@ -100,3 +100,12 @@ fn liars_falsify_no_measurement_of_a_depot_that_the_node_hears() {
     }
     assert_eq!(survey.suggested_coordinators[0], HILLTOP);
 }
+
+#[test]
+#[should_panic(expected = "known bug: liars forge relayed measurements")]
+fn liars_falsify_no_relayed_measurement() {
+    let fault = create_fault(FaultKind::Byzantine(Strategy::FalseSurvey), &[10, 11, 12, 13, 14], 0, DURATION_S);
+    let [(survey, _)] = run_survey(vec![fault], [0]);
+    let reaches = SIDE_VALLEY.map(|depot| survey.depots[usize::from(depot)].reach);
+    assert_eq!(reaches, [Reach::OneGateway; 3], "known bug: liars forge relayed measurements");
+}

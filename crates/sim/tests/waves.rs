@@ -147,6 +147,22 @@ fn false_readiness_of_f_founders_admits_no_wave() {
     assert_eq!(simulation.finish().violation, None);
 }
 
+/// 19 of 25 depots start, which is the least for which the wave enters. The quorum is then 17.
+#[test]
+#[should_panic(expected = "known bug: a wave enters without its quorum")]
+fn ledger_commits_after_three_depots_of_a_wave_stop_just_before_it_enters() {
+    const DURATION_S: i64 = 400;
+    let waves = [Wave { at_s: 60, node_count: 25 }];
+    let mut faults = vec![
+        create_fault(FaultKind::Crash, &Vec::from_iter(7..19), 0, 120),
+        create_fault(FaultKind::Crash, &Vec::from_iter(19..25), 0, DURATION_S),
+    ];
+    let (_, entry_s) = grow_ledger(&waves, faults.clone(), DURATION_S, 1).member_counts[1];
+    faults.push(create_fault(FaultKind::Crash, &[16, 17, 18], entry_s - 1, DURATION_S));
+    let growth = grow_ledger(&waves, faults, DURATION_S, 1);
+    assert!(growth.longest_stall_s.0 <= MAX_STALL_S, "known bug: a wave enters without its quorum: {growth:?}");
+}
+
 #[test]
 fn founders_that_are_off_or_wiped_during_two_waves_return() {
     let waves = [(60, 16), (300, 31)].map(|(at_s, node_count)| Wave { at_s, node_count });

@@ -331,6 +331,17 @@ fn depot_cannot_publish_its_own_eviction() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: the author of an eviction knows the next link key")]
+fn depot_that_writes_the_proposal_of_its_own_eviction_does_not_know_the_next_link_key() {
+    let (mut fixture, chosen_key) = (Fixture::new(), LinkKey([9; 16]));
+    let rotation =
+        LinkKeyRotation::seal(&chosen_key, &fixture.ledger.committee().remove_depot(2).unwrap(), RULE_VERSION);
+    fixture.submit_operation(Operation::RemoveDepot { depot: 2, rotation }).unwrap();
+    let link_key = fixture.ledger.open_link_key(&create_key(0)).unwrap().ok().unwrap();
+    assert!(link_key != chosen_key, "known bug: the author of an eviction knows the next link key");
+}
+
+#[test]
 fn key_is_not_replaced_by_itself() {
     let mut fixture = Fixture::new();
     let (key, rotation) = (ProvenKey::new(&create_key(3)), seal_link_key(fixture.ledger.committee()));

@@ -118,6 +118,21 @@ fn revoked_token_does_not_return_with_a_backup_after_a_lost_data_directory() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a revocation is lost with both directories")]
+fn revoked_token_does_not_return_with_a_backup_after_both_directories_are_lost() {
+    let (depot, backup) = (Depot::new(), tempfile::tempdir().unwrap());
+    let (directory, backup_directory) = (depot.directory.path(), backup.path().join("keys"));
+    copy_directory(directory, &backup_directory);
+    RunningNode::start(&depot.config).stop_node();
+    revoke_token(&directory.join("node.toml"), "carl", false).unwrap();
+    fs::remove_dir_all(directory).unwrap();
+    copy_directory(&backup_directory, directory);
+    let node = RunningNode::start(&Config::load(&directory.join("node.toml")).unwrap());
+    let status = node.send_request("GET", "/v1/session", CLERK, "").status;
+    assert_eq!(status, 401, "known bug: a revocation is lost with both directories");
+}
+
+#[test]
 fn check_refuses_a_key_directory_that_the_owner_of_the_key_cannot_write() {
     let depot = Depot::new();
     if rustix::process::geteuid().is_root() {

@@ -149,6 +149,27 @@ fn only_a_change_of_the_date_overtakes_and_the_ledger_records_the_shift_whatever
 }
 
 #[test]
+#[should_panic(expected = "known bug: set-date waits behind held entries under rule version 4")]
+fn change_of_the_date_overtakes_held_entries_under_rule_version_4() {
+    let parameters = GenesisParameters { rule_version: 4, ..create_parameters(NODE_COUNT) };
+    let ledger = Ledger::new(&Genesis::from_parameters(parameters).unwrap());
+    let requests = sign_operation_with_nonce(&ledger, 0, Operation::SetDate(ledger.date().add_days(100)));
+    let entry = ledger.create_overtaking_entry(&requests[0].resolve(ledger.catalog()).unwrap());
+    assert!(entry.is_some(), "known bug: set-date waits behind held entries under rule version 4");
+}
+
+#[test]
+#[should_panic(expected = "known bug: one depot's date does not suffice after a power cut")]
+fn depot_whose_supervisor_states_the_date_issues_after_a_power_cut_of_all() {
+    let mut cluster = Cluster::start(get_today());
+    cluster.restart_without_chips(true);
+    let (node, true_date) = (&cluster.nodes[0], get_today().add_days(2));
+    assert_eq!(put_date(node, SUPERVISOR, json!({"date": true_date, "time": "09:30"})).status, 200);
+    let reply = post_entry(node, "ration", create_ration(17, 1), 0);
+    assert!(reply.status < 300, "known bug: one depot's date does not suffice after a power cut: {}", reply.json);
+}
+
+#[test]
 fn hosts_without_a_chip_ask_after_a_reboot_and_not_after_a_restart() {
     let mut cluster = Cluster::start(get_today());
     cluster.restart_without_chips(false);

@@ -96,13 +96,25 @@ fn gap_is_an_error_until_restore_fills_it() {
     }
 }
 
-#[test]
-fn blocks_from_before_the_upgrade_are_a_gap() {
+fn create_depot_of_release_0_1_0() -> Depot {
     let mut depot = Depot::new();
     let source = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("testdata/release-0.1.0");
     depot.genesis = serde_json::from_slice(&std::fs::read(source.join("genesis.json")).unwrap()).unwrap();
     depot.config = create_config(depot.directory.path(), &depot.genesis, 0, ([127, 0, 0, 1], 0).into());
     copy_directory(&source.join("data"), &depot.config.data_dir);
+    depot
+}
+
+#[test]
+#[should_panic(expected = "known bug: the feed lacks the blocks from before release 0.4.0")]
+fn feed_has_the_blocks_from_before_the_upgrade() {
+    let status = read_page(&create_depot_of_release_0_1_0(), "").status;
+    assert_eq!(status, 200, "known bug: the feed lacks the blocks from before release 0.4.0");
+}
+
+#[test]
+fn blocks_from_before_the_upgrade_are_a_gap() {
+    let depot = create_depot_of_release_0_1_0();
     let height = super::storage::open_storage(&depot).unwrap().ledger.height();
     read_page(&depot, "").assert_problem(410, &format!("blocks 1 to {height};"));
     assert_eq!(read_page(&depot, &format!("after_height={height}")).json["movements"], json!([]));

@@ -116,6 +116,28 @@ fn vote_adds_less_than_one_disk_block_to_the_log_and_syncs_no_metadata() {
     assert!(fsync_count > 0 && get_fsync_count() == fsync_count, "the commit has called fsync instead of fdatasync");
 }
 
+/// A ledger of 34 depots has about 43,000 blocks a day, and a node votes twice for each. See `journal/disk-writes.md`.
+#[test]
+#[should_panic(expected = "known bug: a node writes over 1 GB a day")]
+fn votes_and_blocks_of_a_day_write_less_than_1_gb() {
+    const DISK_BLOCK_BYTES: u64 = 4096;
+    const SAMPLE_COUNT: u8 = 100;
+    let depot = Depot::new();
+    let mut writer = open_storage(&depot).unwrap().writer;
+    let get_log_bytes = || fs::metadata(depot.config.data_dir.join("ledger.db-wal")).unwrap().len();
+    let count_written_blocks = |vote| {
+        let first_block = get_log_bytes() / DISK_BLOCK_BYTES;
+        writer.write_batch(&WriteBatch { voting_state: Some(vec![vote; 400]), ..WriteBatch::default() }).unwrap();
+        // The vote record takes one more.
+        get_log_bytes().div_ceil(DISK_BLOCK_BYTES) - first_block + 1
+    };
+    let vote_bytes =
+        (0..SAMPLE_COUNT).map(count_written_blocks).sum::<u64>() * DISK_BLOCK_BYTES / u64::from(SAMPLE_COUNT);
+    // The transaction of a block writes at least one disk block.
+    let daily_bytes = 43_000 * (2 * vote_bytes + DISK_BLOCK_BYTES);
+    assert!(daily_bytes < 1_000_000_000, "known bug: a node writes over 1 GB a day ({daily_bytes} bytes)");
+}
+
 #[test]
 fn write_ahead_log_stays_bounded() {
     let depot = Depot::new();
