@@ -19,7 +19,6 @@ and can give it to the evicted node.
 
 | Bug | A possible fix, and why it was not made | Test |
 |---|---|---|
-| The first `release install` trusts a genesis that the node's user can replace | Root must hold the chain id beforehand. No step of the installation runs as root after the genesis is known and records it, and a file's owner proves nothing, since `node.toml` can name any file. The technician would have to type the id. | `first_release_is_refused_after_the_user_of_the_node_has_replaced_its_ledger` |
 | The author of an eviction knows the next link key | The key must combine secrets of several members, which is a new protocol. The ledger cannot know which computer wrote a file. | `depot_that_writes_the_proposal_of_its_own_eviction_does_not_know_the_next_link_key` |
 | A revocation is lost with both directories | It needs [a new kind of entry](bug-revoked-token.md), and a node that refuses every token until it has caught up. That would lock out the offline counter. | `revoked_token_does_not_return_with_a_backup_after_both_directories_are_lost` |
 | Liars forge relayed measurements | A signature takes a second frame for each measurement, where a side valley already gets too few. A liar could still understate its own links. | `liars_falsify_no_relayed_measurement` |

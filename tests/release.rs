@@ -321,7 +321,7 @@ fn refusal_names_its_cause_and_stages_nothing() {
     expect_refusal(valley.install_release(0, "usb"), "this host has accepted a later one");
     let record_path = valley.get_host_path(0, "usr/local/share/slotledger/release.json");
     fs::copy(valley.get_path("other/release.json"), record_path).unwrap();
-    expect_refusal(valley.install_release(0, "usb"), "this host has accepted one for the chain");
+    expect_refusal(valley.install_release(0, "usb"), "this host has recorded the chain");
     assert_eq!(valley.get_version(0, INSTALLED_PATH), OLD_VERSION);
 }
 
@@ -363,7 +363,6 @@ fn host_that_has_not_seen_the_later_release_file_refuses_the_earlier_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the first release trusts the node's files")]
 fn first_release_is_refused_after_the_user_of_the_node_has_replaced_its_ledger() {
     let (valley, other_valley) = (Valley::start(), Valley::start());
     other_valley.create_signed_release("usb", "99.0.0");
@@ -371,9 +370,20 @@ fn first_release_is_refused_after_the_user_of_the_node_has_replaced_its_ledger()
     expect_failure(valley.install_release(0, &stick_path), "but the node has the chain");
     let [config_path, other_config_path] =
         [&valley, &other_valley].map(|it| it.cluster.directory().get_node_directory(0).join("node.toml"));
-    fs::write(config_path, toml::to_string(&Config::load(&other_config_path).unwrap()).unwrap()).unwrap();
-    let status = valley.install_release(0, &stick_path).status;
-    assert!(!status.success(), "known bug: the first release trusts the node's files");
+    let prepare_start = || {
+        let unit = include_str!("../deploy/slotledger.service");
+        let line = unit.lines().find_map(|line| line.strip_prefix("ExecStartPre=-+")).unwrap();
+        let script = line.replace("/etc/slotledger/node.toml", r#""$SLOTLEDGER_CONFIG""#);
+        expect_success(valley.create_command(0, "sh").args(["-c", &script]).output().unwrap());
+    };
+    prepare_start();
+    let config_text = fs::read(&config_path).unwrap();
+    fs::write(&config_path, toml::to_string(&Config::load(&other_config_path).unwrap()).unwrap()).unwrap();
+    prepare_start();
+    expect_failure(valley.install_release(0, &stick_path), "this host has recorded the chain");
+    fs::write(&config_path, config_text).unwrap();
+    valley.create_signed_release("usb", "99.0.0");
+    expect_success(valley.install_release(0, "usb"));
 }
 
 #[test]

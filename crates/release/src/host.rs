@@ -8,7 +8,8 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use slotledger_crypto::Digest;
 use slotledger_files::{Access, create_durable_directory, lock_file, replace_file};
 
 use crate::release::{RELEASE_FILE, Release, get_executable_name};
@@ -24,6 +25,8 @@ const EXECUTABLE_DIRECTORY: &str = "usr/local/bin";
 const PACKAGE_DIRECTORY: &str = "usr/bin";
 /// It has a copy of the last accepted release file. The node's user cannot write there.
 const RECORD_DIRECTORY: &str = "usr/local/share/slotledger";
+/// The file in [`RECORD_DIRECTORY`] with the id of the ledger that the node had at its first start, in hexadecimal.
+const CHAIN_ID_FILE: &str = "chain-id";
 const UNIT_DIRECTORY: &str = "etc/systemd/system";
 /// Lets the node write beside its key, which the units of releases before 0.3.0 forbid.
 const DROP_IN_PATH: &str = "slotledger.service.d/key-directory.conf";
@@ -58,6 +61,25 @@ impl Host {
         let is_staged = self.get_executable_path(STAGED_FILE).try_exists()?;
         let has_record = is_staged || directory.join(RELEASE_FILE).try_exists()?;
         has_record.then(|| Ok(HostState { release: Release::read(&directory)?, is_staged })).transpose()
+    }
+
+    /// Records the host's ledger, unless one is recorded. Only then does it call `read_chain_id`, since the node's user can
+    /// replace the genesis file once the node has run.
+    pub fn record_chain_id(&self, read_chain_id: impl FnOnce() -> anyhow::Result<Digest>) -> anyhow::Result<()> {
+        if self.read_chain_id()?.is_some() {
+            return Ok(());
+        }
+        let path = self.root_directory.join(RECORD_DIRECTORY).join(CHAIN_ID_FILE);
+        replace_file(&path, &hex::encode(read_chain_id()?), Access::Public)
+    }
+
+    /// Returns, in hexadecimal, the chain of the last accepted release or else the recorded one.
+    fn read_chain_id(&self) -> anyhow::Result<Option<String>> {
+        if let Some(state) = self.read_state()? {
+            return Ok(Some(hex::encode(state.release.manifest().chain_id)));
+        }
+        let path = self.root_directory.join(RECORD_DIRECTORY).join(CHAIN_ID_FILE);
+        path.try_exists()?.then(|| slotledger_files::read_text(&path)).transpose()
     }
 
     /// Returns the executable that the node's unit starts.
@@ -135,17 +157,17 @@ impl Host {
     }
 
     fn check_successor(&self, release: &Release) -> anyhow::Result<()> {
-        let Some(state) = self.read_state()?.filter(|state| state.release != *release) else { return Ok(()) };
-        let (last, next) = (state.release.manifest(), release.manifest());
+        let (next, chain_id) = (release.manifest(), hex::encode(release.manifest().chain_id));
         // The node's user can replace the genesis file, and with it the officers, but not this record.
-        ensure!(
-            next.chain_id == last.chain_id,
-            "the release is for the chain {}, but this host has accepted one for the chain {}; if you have moved the host \
-             to another ledger, delete {}",
-            hex::encode(next.chain_id),
-            hex::encode(last.chain_id),
-            self.root_directory.join(RECORD_DIRECTORY).display()
-        );
+        if let Some(recorded_id) = self.read_chain_id()?.filter(|recorded_id| *recorded_id != chain_id) {
+            bail!(
+                "the release is for the chain {chain_id}, but this host has recorded the chain {recorded_id}; if you have \
+                 moved the host to another ledger, delete {}",
+                self.root_directory.join(RECORD_DIRECTORY).display()
+            );
+        }
+        let Some(state) = self.read_state()?.filter(|state| state.release != *release) else { return Ok(()) };
+        let last = state.release.manifest();
         ensure!(
             next.created_at > last.created_at,
             "the release file was created at {}, but this host has accepted a later one, of {} for release {}",

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use slotledger_node::Config;
 use slotledger_release::{
     Host, HostState, Release, SERVICE_NAME, TAKEOVER_SERVICE_NAME, Version, check_clock, read_clock,
 };
@@ -34,6 +35,15 @@ pub struct InstallArguments {
     host: HostArguments,
     #[command(flatten)]
     source: verify::Arguments,
+}
+
+#[derive(clap::Args)]
+pub struct RecordChainArguments {
+    /// The node's configuration file
+    #[arg(long = "config", value_name = "FILE")]
+    config_path: PathBuf,
+    #[command(flatten)]
+    host: HostArguments,
 }
 
 impl HostArguments {
@@ -72,6 +82,12 @@ pub fn install_release(arguments: &InstallArguments) -> anyhow::Result<Report> {
     run_systemctl(&["restart", TAKEOVER_SERVICE_NAME])?;
     let report = report_staged_release(release);
     Ok(Report { explanation: format!("{signer_summary}\n{}", report.explanation), ..report })
+}
+
+pub fn record_chain(arguments: &RecordChainArguments) -> anyhow::Result<()> {
+    // The unit's mask would hide the new directories from `release status` of other users.
+    rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o022));
+    arguments.host.open_host().record_chain_id(|| Ok(Config::load(&arguments.config_path)?.load_genesis()?.chain_id()))
 }
 
 pub fn get_status(arguments: &HostArguments) -> anyhow::Result<Report> {

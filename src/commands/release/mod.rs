@@ -35,6 +35,9 @@ enum Command {
     /// Wait for the takeover time, install the staged executable and restart the node. The unit that `install` writes runs it
     #[command(hide = true)]
     TakeOver(host::HostArguments),
+    /// Record the node's ledger where its user cannot change it, unless one is recorded. The node's unit runs it as root
+    #[command(hide = true)]
+    RecordChain(host::RecordChainArguments),
 }
 
 /// What a subcommand prints.
@@ -54,6 +57,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Status(arguments) => host::get_status(&arguments),
         Command::Cancel(arguments) => host::cancel_release(&arguments),
         Command::TakeOver(arguments) => host::wait_for_takeover(&arguments),
+        Command::RecordChain(arguments) => return host::record_chain(&arguments),
     }?;
     if arguments.json {
         let fingerprint = release.as_ref().map(|release| release.compute_fingerprint().to_string());
