@@ -14,9 +14,10 @@ const SEED: u64 = 1;
 const PARALLEL_SEED_COUNT: usize = 3;
 
 /// The templates of which some seeds miss the deadline. Each has a test of the deadline, and two limits on its median run:
-/// the percentage of late entries, and the longest wait in seconds. journal/ordinary-faults.md has the distributions.
+/// the percentage of late entries, and the longest wait in seconds. Limits that equal the deadline apply to every run.
+/// journal/ordinary-faults.md has the distributions.
 const LATE_LIMITS: [(&str, f64, f64); 18] = [
-    ("babble_aimed", 2.0, 70.0),
+    ("babble_aimed", 0.0, DEADLINE_S),
     ("babble_periodic", 10.0, 180.0),
     ("common_loss", 0.0, DEADLINE_S),
     ("coordinator_hostile", 0.5, 60.0),
@@ -40,6 +41,8 @@ const LATE_SEED_COUNT: usize = 5;
 /// The limit on the median run of `covert`, whose template promises only its p99.
 const COVERT_P99_SLOTS: f64 = 800.0;
 const DEADLINE_S: f64 = 45.0;
+/// No run may exceed this p99 from acceptance, whatever its known bug.
+const MAX_ACCEPTED_P99_SLOTS: f64 = 2400.0;
 /// The figures whose promised limits bound the longest waits. Every run must meet the other promised limits.
 const DEADLINE_FIGURES: [Figure; 4] = [Figure::MaxSlots, Figure::MaxS, Figure::P99Slots, Figure::AcceptedP99Slots];
 
@@ -63,7 +66,7 @@ fn measure_figures(name: &str, seed: u64) -> Figures {
     let (scenario, limits) = load_template(name).generate(seed).unwrap();
     let (figures, failures) = limits.check(&scenario, &play_scenario(&scenario, seed), Level::Safety);
     assert_eq!(failures.first(), None, "{name} with seed {seed}");
-    assert!(figures.accepted_p99_slots <= 2400.0, "{name} with seed {seed}: {figures:?}");
+    assert!(figures.accepted_p99_slots <= MAX_ACCEPTED_P99_SLOTS, "{name} with seed {seed}: {figures:?}");
     figures
 }
 
@@ -181,7 +184,9 @@ fn two_side_valleys_meet_the_deadline() {
     for seed in 81001..=81006 {
         let (mut scenario, limits) = load_template("ridge").generate(seed).unwrap();
         scenario.medium.side_valley_count = 2;
-        let late_count = limits.check(&scenario, &play_scenario(&scenario, seed), Level::Safety).0.late_count;
+        let (Figures { late_count, .. }, failures) =
+            limits.check(&scenario, &play_scenario(&scenario, seed), Level::Safety);
+        assert_only_backlog(&failures, seed);
         assert_eq!(late_count, 0, "known bug: late entries beside two side valleys: seed {seed}");
     }
 }
@@ -238,14 +243,19 @@ fn every_entry_commits_under_false_appeals() {
     assert_eq!(list_failures("eclipse", |scenario| set_strategy(scenario, Strategy::FalseAppeals), SEED).first(), None);
 }
 
+/// Asserts that each of `failures` is an uncommitted entry or a laggard, so that an expected failure hides no other.
+fn assert_only_backlog(failures: &[String], seed: u64) {
+    let is_backlog = |failure: &String| failure.ends_with("never committed") || failure.contains("ended at height");
+    assert_eq!(failures.iter().find(|failure| !is_backlog(failure)), None, "seed {seed}");
+}
+
 /// Asserts for each seed, until one fails, that every accepted entry commits. The only other failure allowed is a laggard.
 fn check_completion(name: &str, edit_scenario: fn(&mut Scenario)) {
     for seed in 1..=12 {
-        let (stuck_rows, others): (Vec<_>, Vec<_>) = list_failures(name, edit_scenario, seed)
-            .into_iter()
-            .partition(|failure| failure.ends_with("never committed"));
-        assert_eq!(others.iter().find(|failure| !failure.contains("ended at height")), None, "seed {seed}");
-        assert!(stuck_rows.is_empty(), "known bug: entries stay uncommitted in {name}: seed {seed}");
+        let failures = list_failures(name, edit_scenario, seed);
+        assert_only_backlog(&failures, seed);
+        let has_stuck_row = failures.iter().any(|failure| failure.ends_with("never committed"));
+        assert!(!has_stuck_row, "known bug: entries stay uncommitted in {name}: seed {seed}");
     }
 }
 
@@ -280,6 +290,7 @@ fn every_entry_commits_beside_two_side_valleys() {
 #[should_panic(expected = "known bug: false neighbor lists on a ridge start a backlog")]
 fn every_entry_commits_under_false_neighbor_lists_on_a_ridge() {
     let failures = list_failures("ridge", |scenario| set_strategy(scenario, Strategy::FalseNeighbors), SEED);
+    assert_only_backlog(&failures, SEED);
     assert_eq!(failures.first(), None, "known bug: false neighbor lists on a ridge start a backlog");
 }
 
@@ -389,7 +400,7 @@ fn check_scenario(name: &str) {
 }
 
 /// Plays seeds until the median of [`LATE_SEED_COUNT`] is known to meet the two given limits. Each run must be safe and
-/// complete, and meet the template's promised limits other than [`DEADLINE_FIGURES`].
+/// complete, and meet [`MAX_ACCEPTED_P99_SLOTS`] and the template's promised limits other than [`DEADLINE_FIGURES`].
 fn check_median_run(name: &str, max_late_percent: f64, max_wait_s: f64) {
     let (mut pass_count, mut misses) = (0, Vec::new());
     for seed in 1.. {
@@ -398,6 +409,7 @@ fn check_median_run(name: &str, max_late_percent: f64, max_wait_s: f64) {
         let (figures, failures) = limits.check(&scenario, &play_scenario(&scenario, seed), Level::Promise);
         let failure = failures.iter().find(|failure| !failure.starts_with("AcceptedMaxS"));
         assert_eq!(failure, None, "{name} with seed {seed}");
+        assert!(figures.accepted_p99_slots <= MAX_ACCEPTED_P99_SLOTS, "{name} with seed {seed}: {figures:?}");
         let late_percent = 100.0 * figures.late_count as f64 / figures.entry_count as f64;
         // A template above the guaranteed rate may refuse entries for longer.
         let is_admitted = name != "babble_periodic";
@@ -411,6 +423,7 @@ fn check_median_run(name: &str, max_late_percent: f64, max_wait_s: f64) {
         {
             pass_count += 1;
         } else {
+            assert!(max_wait_s > DEADLINE_S, "{name} with {summary}");
             misses.push(summary);
         }
         assert!(2 * misses.len() < LATE_SEED_COUNT, "{name}: {misses:#?}");
