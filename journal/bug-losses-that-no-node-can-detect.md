@@ -41,4 +41,20 @@ Binding the database to its inode was considered. A backup that is written over 
 | A false `absent` | None. |
 | Damage to the last transaction | It is built: a second copy restores a transaction with a client's entry. |
 | An old log that is cut short | None, since those releases have written the log. |
-| A deleted `node.offline` | The two histories are equal only because no other file has its content. A copy of it in `node.votes` would tell the deletion of one file from a restored backup, for one more sync for each offline entry. A copy of the whole key directory stays ambiguous. |
+| A deleted `node.offline` | Fixed for that one file: it has a second hard link, which costs no sync. The node restores the name only beside an original `node.votes`, since operators delete both after an image. `waiting_scan_survives_the_deletion_of_the_offline_record` shows it. |
+
+## A copied key directory
+
+A copy of both directories of a stopped node has the same bytes as a backup that is restored after a later decision about its waiting scans. The first history needs those scans handed over, and the second forbids it.
+With the offline counter, the node gives them up, and `waiting_scan_survives_a_copy_of_the_key_directory` is the expected failure. Without it, the node keeps them, and that is
+`backup_of_both_directories_does_not_hand_over_a_scan_that_was_marked_since`. Either choice fails one history. Booking the scan without a verdict fails the first, and also uses up the household's allowance.
+
+## Handovers that only a device has
+
+| Case | The correct history that gives the node the same inputs | Expected failure |
+|---|---|---|
+| An image serves a household again | A power cut at the moment of the image | `image_serves_no_household_twice` |
+| A supervisor confirms the resend too early | The absent device has served nobody. The node's list of devices would be lost with their entries. | `premature_confirmation_of_the_resend_serves_no_household_twice` |
+
+Waiting for a resend after every restart would cover the image, but would stop the counter after each power cut until a supervisor has checked every device.
+

@@ -2,10 +2,12 @@
 //!
 //! It is beside the secret key, so it outlives the data directory. The vote record cannot take its role: a node that is cut
 //! off casts no vote, and its data directory may be rolled back within that outage.
+//!
+//! A missing record costs the waiting scans, so the file has a second hard link, from which the node restores its name.
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -165,8 +167,41 @@ impl OfflineRecord {
 
     fn run_with_file<T>(&self, operation: impl FnOnce(&File) -> io::Result<T>) -> Result<T, OfflineRecordError> {
         let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&self.path);
-        file.and_then(|file| operation(&file)).map_err(|cause| OfflineRecordError { path: self.path.clone(), cause })
+        let result = file.and_then(|file| update_link(&self.path, &file).and_then(|()| operation(&file)));
+        result.map_err(|cause| OfflineRecordError { path: self.path.clone(), cause })
     }
+}
+
+/// Restores the name of a record that was deleted. The key's vote record must be its original, since the link is otherwise
+/// as old as that may be.
+pub(crate) fn restore_deleted_record(secret_key_file: &Path) {
+    let path = get_record_path(secret_key_file);
+    if std::fs::hard_link(get_link_path(&path), &path).is_ok() {
+        tracing::warn!(path = %path.display(), "restored a deleted file from its second link");
+    }
+}
+
+/// Points the second link at the record at `path`, which is open as `file`.
+fn update_link(path: &Path, file: &File) -> io::Result<()> {
+    let (link_path, inode) = (get_link_path(path), file.metadata()?.ino());
+    if link_path.metadata().is_ok_and(|metadata| metadata.ino() == inode) {
+        return Ok(());
+    }
+    remove_link(path)?;
+    // The record is complete without the link, as on a full disk.
+    _ = std::fs::hard_link(path, link_path);
+    Ok(())
+}
+
+fn remove_link(path: &Path) -> io::Result<()> {
+    match std::fs::remove_file(get_link_path(path)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| sync_parent_directory(path)),
+    }
+}
+
+fn get_link_path(record_path: &Path) -> PathBuf {
+    record_path.with_extension("offline-link")
 }
 
 /// Creates the record of a data directory whose release had no offline counter, unless there is one. It must precede the
@@ -192,14 +227,14 @@ pub(crate) fn invalidate_record_unless_covered(
 ) -> Result<(), OfflineRecordError> {
     let path = get_record_path(secret_key_file);
     let result = match File::open(&path).and_then(|file| read_content(&file)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => remove_link(&path),
         Ok(Some(content)) if position.is_some_and(|it| it.covers(content.get_position())) => Ok(()),
         Ok(Some(content)) => {
             let mut record = OfflineRecord { path, content, is_disk_current: false };
             return record.write_content(Content { last_ticket: SubmissionNumber::MAX, ..content });
         }
         // An unreadable record shows nothing.
-        _ => std::fs::remove_file(&path).and_then(|()| sync_parent_directory(&path)),
+        _ => remove_link(&path).and_then(|()| std::fs::remove_file(&path)).and_then(|()| sync_parent_directory(&path)),
     };
     result.map_err(|cause| OfflineRecordError { path, cause })
 }

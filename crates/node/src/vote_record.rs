@@ -258,6 +258,10 @@ impl VoteFiles {
         self.record_file.origin == Origin::Copy
     }
 
+    pub fn is_record_original(&self) -> bool {
+        self.record_file.origin == Origin::Original
+    }
+
     pub fn has_founding_marker(&self) -> bool {
         self.marker_directory.is_some()
     }
