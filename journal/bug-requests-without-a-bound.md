@@ -13,3 +13,8 @@
 **Rejected.** Dropping the oldest handshake for a new one would fail honest clients when many connect at once.
 
 **Cost.** One token's predictions of series and proposals run one after another.
+
+## One host with every connection
+
+A host that held all 512 connections kept the others out. The host with the most now loses its newest one to a host with at least two fewer. The test is `host_that_holds_every_connection_loses_one_to_another_host`.
+Clients behind one address still share their connections, and a slow reader of a long series still delays the other series.

@@ -1,9 +1,9 @@
 //! Accepts connections, with limits on their number, header size, idle time and write time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::io::{self, Read, Write};
-use std::net::Shutdown;
+use std::net::{IpAddr, Shutdown};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::either::Either;
 
@@ -28,6 +28,9 @@ const MAX_REFUSED_CONNECTIONS: usize = 32;
 /// The time for which a refused connection stays open.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_DISCARDED_BYTES: u64 = 64 * 1024;
+
+/// A client's address, and the task that serves it.
+type Connection = (IpAddr, JoinHandle<()>);
 
 /// A connection that has got its 503. Closing it before its request has arrived would reset it, and hide that reply.
 struct RefusedConnection {
@@ -53,7 +56,7 @@ pub(crate) async fn serve_connections(
     let tls = tls.map(Arc::new);
     let connection_limit = limits.connection_count.get();
     let write_timeout = Duration::from_secs(limits.write_timeout_s.get().into());
-    let permits = Arc::new(Semaphore::new(connection_limit.into()));
+    let mut connections = Vec::<Connection>::new();
     let service = TowerToHyperService::new(router);
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
@@ -63,11 +66,12 @@ pub(crate) async fn serve_connections(
     loop {
         let deadline = refused_connections.front().map_or(Instant::now() + LINGER_TIMEOUT, |oldest| oldest.deadline);
         // Unlike the inherent method, this one retries after errors such as a full descriptor table.
-        let Ok((stream, _)) = timeout_at(deadline, axum::serve::Listener::accept(&mut listener)).await else {
+        let Ok((stream, address)) = timeout_at(deadline, axum::serve::Listener::accept(&mut listener)).await else {
             refused_connections.pop_front();
             continue;
         };
-        let Ok(permit) = Arc::clone(&permits).try_acquire_owned() else {
+        connections.retain(|(_, task)| !task.is_finished());
+        if connections.len() >= connection_limit.into() && !evict_connection(&mut connections, address.ip()).await {
             // A reply would need a handshake, and so the memory that the limit protects.
             if tls.is_some() {
                 continue;
@@ -77,11 +81,11 @@ pub(crate) async fn serve_connections(
             }
             refused_connections.extend(refuse_connection(stream, connection_limit));
             continue;
-        };
+        }
         let _ = stream.set_nodelay(true);
         let (stream, tls) = (WriteTimeout::new(stream, write_timeout), tls.clone());
         let (builder, service) = (builder.clone(), service.clone());
-        tokio::spawn(async move {
+        let task = tokio::spawn(async move {
             let serve = async {
                 // The box keeps the state of a handshake out of each plain connection's task.
                 let stream = match &tls {
@@ -93,9 +97,24 @@ pub(crate) async fn serve_connections(
             if let Err(error) = serve.await {
                 tracing::debug!(%error, "HTTP connection failed");
             }
-            drop(permit);
         });
+        connections.push((address.ip(), task));
     }
+}
+
+/// Closes the newest connection of the host with the most, if that would still have as many as `new_address`. Returns
+/// whether it has. A client handles that like any lost reply.
+async fn evict_connection(connections: &mut Vec<Connection>, new_address: IpAddr) -> bool {
+    let mut counts = BTreeMap::<IpAddr, usize>::new();
+    connections.iter().for_each(|(address, _)| *counts.entry(*address).or_default() += 1);
+    let min_count = counts.get(&new_address).unwrap_or(&0) + 2;
+    let indexes = (0..connections.len()).filter(|&index| counts[&connections[index].0] >= min_count);
+    let Some(index) = indexes.max_by_key(|&index| counts[&connections[index].0]) else { return false };
+    let (_, task) = connections.remove(index);
+    task.abort();
+    // Its descriptor is free once the task has ended.
+    _ = task.await;
+    true
 }
 
 /// Answers without reading the request, so that a refused connection holds no memory.

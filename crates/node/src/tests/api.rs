@@ -192,6 +192,20 @@ fn post_past_the_connection_limit_can_send_its_body_and_read_the_refusal() {
     }
 }
 
+#[tokio::test]
+async fn host_that_holds_every_connection_loses_one_to_another_host() {
+    let mut depot = Depot::new();
+    depot.config.limits.connection_count = 4.try_into().unwrap();
+    let node = RunningNode::start(&depot.config);
+    let mut connections = Vec::new();
+    for _ in 0..4 {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        connections.push(socket.connect(node.address).await.unwrap());
+    }
+    assert_eq!(node.send_get("/v1/session").status, 200);
+}
+
 #[test]
 fn description_names_every_state() {
     let depot = Depot::new();
