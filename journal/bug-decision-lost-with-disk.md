@@ -27,6 +27,9 @@ own program retried it, and the node told it to hand the goods over. A marked of
 **Cost.** One more sync for a decision at a depot without the offline counter. After a lost disk, a clerk scans the waiting cards again. Goods that were given on paper are booked from the tally sheet.
 
 **What remains.** A retry without `first_tried_height` equals a first try. A backup of the data directory that is restored together with one of `node.offline` is an
-[image](bug-fork-after-lost-disks.md#what-no-design-can-prevent) as far as its own waiting scans go, unless the offline counter has been enabled. An operator who moves a scan to a replacement node must repeat its mark there.
+[image](bug-fork-after-lost-disks.md#what-no-design-can-prevent) as far as its own waiting scans go, unless the offline counter has been enabled.
+
+**A replacement node** got a scan without its mark, or before its withdrawal, and said "hand over". The list from which an operator copies the entries now adds `scan_mark`, and the new node stores it with the scan.
+It also refused the listed form of a withdrawal, which has `is_counted`. The test is `listed_scan_takes_its_decision_to_a_node_that_never_had_it`.
 
 **Tests.** `crates/node/src/tests/decisions.rs`.

@@ -12,7 +12,7 @@ A count ends the shortage, and so the question. Taking every next delivery for t
 
 **Test.** `lost_delivery_that_is_entered_anew_after_its_handovers_gives_the_physical_stock`.
 
-**Cost.** One request field, `precedes_shortage`. A depot whose offline handovers never exceeded its stock meets no question. The offline counter itself does not ask.
+**Cost.** One request field, `precedes_shortage`. A depot whose offline handovers never exceeded its stock meets no question.
 
 ## Two wrong stocks with true answers
 
@@ -24,3 +24,8 @@ Found by a model acting as second tester.
 | A retry with `"precedes_shortage": false` took the shortage back, because a cut-off node's height is the same before and after its handovers | The stated answer overrides the height | `retried_delivery_that_denies_preceding_the_shortage_takes_nothing_back` |
 
 The browser test is "asks whether a delivery that is entered anew has supplied the offline handovers".
+
+## At the open offline counter
+
+The counter did not ask, since a tag orders an offline arrival against the handovers. The tag of a delivery that is entered anew is later than theirs, so the stock stayed too high.
+The counter now asks the same question, and its entry carries the answer, also in the copy that a device resends. The test is `lost_delivery_that_is_entered_anew_at_the_open_counter_gives_the_physical_stock`.

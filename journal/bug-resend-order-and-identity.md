@@ -22,3 +22,8 @@ Before either, its inputs equal those of a correct run.
 If every copy is lost, the history equals one without the handover, and no fix is possible.
 
 **Cost.** One more synced write for each batch of offline entries, and a record for each depot and item that has had a shortage.
+
+## After blocks were given up
+
+A model acting as tester found that no device could resend a handover whose tag had a height above the resumed ledger's, and that the node answered 503 for one from `node.unbooked`. Both checks took such a height for a lag or an invented tag.
+A recovered node now accepts it with its proof, and the counter skips the booked tags when the ledger reaches that height again. The test is `handover_from_blocks_that_were_given_up_is_booked_*`.

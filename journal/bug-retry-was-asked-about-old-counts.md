@@ -11,3 +11,8 @@
 **Test.** `retry_of_a_given_id_states_its_own_first_try_before_it_reports_a_question`.
 
 **Cost.** One more request for such a retry.
+
+## After a gap
+
+A model that ran the audit found that a count with a recent `first_tried_height` was refused after a checkpoint. The search for the first try gave each entry in the gap the height of the next stored one.
+It now starts after a gap that ends at or below that height. The test is `count_that_was_first_tried_after_a_gap_is_not_compared_with_the_entries_of_that_gap`.

@@ -1,6 +1,7 @@
 //! The node's verdict on an entry, and what people have decided about a scan.
 
 use serde::{Deserialize, Serialize};
+use slotledger_ledger::ScanMark;
 use utoipa::ToSchema;
 
 /// The most entries of one [`HandoverQuery`].
@@ -89,6 +90,25 @@ pub struct Decision {
     pub withdrawal_id: Option<String>,
     /// The id of the entry that books the goods instead.
     pub replacement_id: Option<String>,
+}
+
+impl Decision {
+    /// Returns the mark with which another node takes the scan, before it has the scan's withdrawal.
+    pub fn to_scan_mark(&self) -> ScanMark {
+        match (self.kind, &self.withdrawal_id) {
+            (DecisionKind::Given, None) => ScanMark::Given,
+            _ => ScanMark::Withdrawn,
+        }
+    }
+}
+
+impl From<ScanMark> for DecisionKind {
+    fn from(mark: ScanMark) -> Self {
+        match mark {
+            ScanMark::Given => Self::Given,
+            ScanMark::Withdrawn => Self::Withdrawn,
+        }
+    }
 }
 
 /// The body of `POST /v1/handovers`, with at most 200 entries.

@@ -150,12 +150,14 @@ impl Shared {
         let (mut views, mut trusted_committee) = (self.view.subscribe(), None);
         loop {
             self.update_trusted_committee(&mut trusted_committee);
-            let get_trigger = |view: &View| (view.is_recovered, view.ledger.date());
-            let trigger = get_trigger(&views.borrow());
+            let view = views.borrow().clone();
             self.resolve_decision_loss().await?;
             self.review_state()?;
+            let is_review_due = self.replica.lock().create_review_trigger(&view);
+            // The wait must not keep an old state in memory.
+            drop(view);
             self.store_offline_state().await?;
-            let change = views.wait_for(|view| get_trigger(view) != trigger);
+            let change = views.wait_for(is_review_due);
             let timeout = self.driver.get_wall_duration(REVIEW_INTERVAL_US).unwrap_or(BOOT_CHECK_INTERVAL);
             let _ = tokio::time::timeout(timeout, change).await;
         }

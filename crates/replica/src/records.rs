@@ -178,6 +178,8 @@ pub struct Candidate {
     pub submission: Submission,
     /// The ledger's date at its commit, if it has committed and the date is stored.
     pub date: Option<Date>,
+    /// Its stored movements.
+    pub movements: Vec<Movement>,
     /// Whether an entry has undone it.
     pub is_reversed: bool,
 }

@@ -102,6 +102,8 @@ pub struct Replica {
     pub(crate) is_downtime_overnight: Option<bool>,
     /// The last answer to the question `date_jump`.
     pub(crate) date_jump: Option<DateJump>,
+    /// Whether the last review has found a pending withdrawal.
+    has_pending_withdrawal: bool,
     announcer: RuleAnnouncer,
     /// The monotonic time of the last report of the ready depots.
     readiness_us: Option<i64>,
@@ -123,6 +125,7 @@ impl Replica {
             decision_loss_height: Some(0),
             is_downtime_overnight: None,
             date_jump: None,
+            has_pending_withdrawal: false,
             announcer: RuleAnnouncer::default(),
             readiness_us: None,
             lag_monitor: LagMonitor::default(),
@@ -142,7 +145,8 @@ impl Replica {
     }
 
     /// Logs a change of state, follows the date, and submits a due date report, acknowledgement, rule announcement or
-    /// readiness report. Call it as soon as the core has booted, as soon as the view is recovered, and every [`REVIEW_INTERVAL_US`].
+    /// readiness report. Call it as soon as the core has booted, as soon as [`Self::create_review_trigger`] fires, and every
+    /// [`REVIEW_INTERVAL_US`].
     pub fn review_state<S: Store>(
         &mut self,
         view: &View,
@@ -161,6 +165,7 @@ impl Replica {
         };
         let pending_submissions = store.get_pending_submissions()?;
         let withdrawals = resolve_withdrawals(view, store, &pending_submissions)?;
+        self.has_pending_withdrawal = pending_submissions.iter().any(|pending| pending.entry.is_withdrawal());
         let pending_entries = pending_submissions.into_iter().map(|pending| {
             let Submission { ticket, entry, submitted_unix_ms, .. } = pending;
             PendingEntry { ticket, entry, submitted_unix_ms }
@@ -199,6 +204,18 @@ impl Replica {
             review.hold.get_or_insert_default().withdrawals = withdrawals;
         }
         Ok(review)
+    }
+
+    /// Returns whether a later view needs a review at once, after the review of `reviewed_view`. The whole queue waits behind
+    /// a withdrawal until a review has seen the commit of its scan.
+    pub fn create_review_trigger(&self, reviewed_view: &View) -> impl Fn(&View) -> bool + use<> {
+        let has_pending_withdrawal = self.has_pending_withdrawal;
+        let get_inputs = move |view: &View| {
+            let sequence = has_pending_withdrawal.then(|| view.ledger.get_next_sequence(view.depot));
+            (view.is_recovered, view.ledger.date(), view.last_withdrawal_ticket, sequence)
+        };
+        let inputs = get_inputs(reviewed_view);
+        move |view| get_inputs(view) != inputs
     }
 
     /// Returns this depot's report of the ready depots, if they have changed while a wave is joining (rule W2).

@@ -3,7 +3,8 @@
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::{Decision, DecisionKind, Handover, HandoverCode};
 use slotledger_ledger::{
-    Beneficiary, CardStatus, Date, EncodedEntry, Entry, Issue, IssuedGoods, Ledger, LotBlock, Movement,
+    Beneficiary, CardStatus, Date, EncodedEntry, Entry, Issue, IssuedGoods, Ledger, LotBlock, Movement, Outcome,
+    Rejection,
 };
 
 use crate::records::{Submission, SubmissionState};
@@ -70,8 +71,12 @@ impl JudgedEntry<'_> {
             Some((DecisionKind::Given, Some(_))) => return given_verdict,
             _ => {}
         }
-        if let Some(verdict) = self.submission.and_then(|submission| self.find_failure(submission)) {
-            return verdict;
+        if let Some((code, reason)) = self.submission.and_then(|submission| self.find_failure(submission)) {
+            let is_unbooked = is_given && code == Rejected;
+            return (
+                code,
+                if is_unbooked { format!("{reason}; book its tally row, since its goods have left") } else { reason },
+            );
         }
         let reversing_sequence = sequence.and_then(|sequence| ledger.get_reversing_sequence(depot, sequence));
         if let Some(reversing_sequence) = reversing_sequence {
@@ -106,6 +111,16 @@ impl JudgedEntry<'_> {
     /// Returns the verdict on a submission that is not applied and never will be.
     fn find_failure(&self, submission: &Submission) -> Option<(HandoverCode, String)> {
         let verdict = match &submission.state {
+            // A backup may have sent it again.
+            SubmissionState::Committed(_, Outcome::Rejected(Rejection::AlreadyReversed { reversed_by, .. }))
+                if submission.is_withdrawal() =>
+            {
+                return Some((HandoverCode::Recorded, format!("entry {reversed_by} has reversed its scan already")));
+            }
+            // Its own rejection has used up its tag.
+            SubmissionState::Committed(_, Outcome::Rejected(rejection @ Rejection::NothingToWithdraw)) => {
+                return Some((HandoverCode::Rejected, rejection.describe(self.ledger.catalog())));
+            }
             SubmissionState::Pending => (HandoverCode::Unknown, self.eviction_reason?.into()),
             SubmissionState::Unknown => (HandoverCode::Unknown, LOST_OUTCOME_REASON.into()),
             SubmissionState::Committed(_, outcome) => {

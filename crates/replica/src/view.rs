@@ -57,6 +57,8 @@ pub struct View {
     pub is_recovered: bool,
     /// The highest ticket of a submission on disk.
     pub last_ticket: SubmissionNumber,
+    /// The highest ticket of a withdrawal that has reached the disk since the boot.
+    pub last_withdrawal_ticket: Option<SubmissionNumber>,
     /// Whether another process with this depot's key has booted since the recovery point.
     pub is_superseded: bool,
     /// Whether the core lacks the link key that the other depots use. Unlike the other fields, it is not on disk.
@@ -87,6 +89,7 @@ impl View {
             gaps: store.get_gaps()?,
             is_recovered: false,
             last_ticket: store.get_last_ticket()?,
+            last_withdrawal_ticket: None,
             is_superseded: false,
             is_link_key_missing: false,
             is_disk_blocked: false,
@@ -115,6 +118,8 @@ impl View {
             self.ledger = ledger.into();
         }
         self.last_ticket = batch.submissions.last().map_or(self.last_ticket, |submission| submission.ticket);
+        let withdrawal = batch.submissions.iter().rfind(|submission| submission.entry.is_withdrawal());
+        self.last_withdrawal_ticket = withdrawal.map(|submission| submission.ticket).or(self.last_withdrawal_ticket);
         self.diverged_height =
             batch.diverged_height.or(self.diverged_height).filter(|&height| height > self.ledger.height());
     }

@@ -1,13 +1,14 @@
 //! Gives each withdrawal the sequence number of the scan that it names by id.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use slotledger_core_api::SubmissionNumber;
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::DecisionKind;
-use slotledger_ledger::{EncodedEntry, Entry, Ledger, Line, NO_TARGET};
+use slotledger_ledger::{EncodedEntry, Entry, Ledger, Line, NO_TARGET, Outcome, QueuePreview};
 
-use crate::records::{ScanDecision, Submission, SubmissionState};
+use crate::records::{Candidate, ScanDecision, Submission, SubmissionState};
 use crate::store::Store;
 use crate::view::View;
 
@@ -90,7 +91,10 @@ fn find_target<S: Store>(view: &View, store: &S, withdrawal: &Submission) -> Res
         Some((_, SubmissionState::Pending)) => return Ok(None),
         Some((scan, _)) if scan.is_cancelled_scan() => return Ok(Some(NO_TARGET)),
         Some((_, SubmissionState::Committed(position, _))) => return Ok(Some(position.sequence)),
-        Some((scan, SubmissionState::Unknown)) => find_skipped_scan(view, scan, withdrawal),
+        Some((scan, SubmissionState::Unknown)) => match find_offline_handover(view, store, &scan.entry)? {
+            None => find_skipped_scan(view, scan, withdrawal),
+            sequence => return Ok(sequence),
+        },
         None => None,
     };
     // A device of release 0.4.0 resends no id, and the scan may have committed from a lost disk or in a skipped block.
@@ -102,12 +106,50 @@ fn find_target<S: Store>(view: &View, store: &S, withdrawal: &Submission) -> Res
     }))
 }
 
-/// Returns the sequence number that `scan` had in the queue of `withdrawal`, if that entry is an issue to its household.
+/// Returns the sequence number of the unmatched entry that has booked `handover`, if that is an offline one.
+fn find_offline_handover<S: Store>(view: &View, store: &S, handover: &EncodedEntry) -> Result<Option<u64>, S::Error> {
+    let (ledger, mut sequence) = (&view.ledger, None);
+    let mut visit = |Candidate { submission: Submission { id, entry, state, .. }, .. }| match state {
+        // A node from an image may have given the tag to other content.
+        SubmissionState::Committed(position, Outcome::Applied)
+            if id.is_none()
+                && entry.get_offline_tag() == handover.get_offline_tag()
+                && entry.to_content() == handover.to_content() =>
+        {
+            sequence = Some(position.sequence);
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    if ledger.is_offline_entry_booked(view.depot, handover) {
+        store.visit_candidates(ledger, ledger.describe_entry(handover).household, &mut visit)?;
+    }
+    Ok(sequence)
+}
+
+/// Returns how often the entries of `preview` pause for a commit, because a withdrawal needs the number of its scan.
+pub(crate) fn count_pauses(view: &View, preview: &QueuePreview) -> usize {
+    let first_sequence = view.ledger.get_next_sequence(view.depot);
+    let (mut batch_sequence, mut pause_count) = (first_sequence, 0);
+    for (sequence, entry) in (first_sequence..).zip(preview.iter_entries()) {
+        if entry.get_reversed_sequence().is_some_and(|target| (batch_sequence..sequence).contains(&target)) {
+            (batch_sequence, pause_count) = (sequence, pause_count + 1);
+        }
+    }
+    pause_count
+}
+
+/// Returns the sequence number that `scan` had in the queue of `withdrawal`, if that entry is an issue to its household
+/// or is reversed already.
 fn find_skipped_scan(View { ledger, depot, .. }: &View, scan: &Submission, withdrawal: &Submission) -> Option<u64> {
     let (first_sequence, predicted_sequence) = withdrawal.decision.as_ref()?.queue_position?;
     let count_generated = |sequence| ledger.count_generated_entries(*depot, sequence);
     let is_position = |&it: &u64| it == predicted_sequence + count_generated(first_sequence) - count_generated(it + 1);
     let sequence = (predicted_sequence..).find(is_position)?;
+    // The withdrawal is from a backup, and has committed since. The ledger rejects this copy and names that cause.
+    if ledger.get_reversing_sequence(*depot, sequence).is_some() {
+        return Some(sequence);
+    }
     let find_household = |card: Option<_>| ledger.find_household_number(card?, None);
     let household = find_household(ledger.find_issued_goods(*depot, sequence)?.card)?;
     (find_household(ledger.describe_entry(&scan.entry).household) == Some(household)).then_some(sequence)

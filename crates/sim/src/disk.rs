@@ -11,7 +11,7 @@ use slotledger_ledger::{
     Card, CertifiedBlock, CommitProof, Committee, CommitteeChange, Date, EncodedEntry, ItemHistory, ItemIndex, Ledger,
     PastEntry,
 };
-use slotledger_replica::{Candidate, Gap, Store, Submission, SubmissionState, Transaction, WriteBatch};
+use slotledger_replica::{Candidate, Gap, Position, Store, Submission, SubmissionState, Transaction, WriteBatch};
 
 /// What a wipe or a rollback of a node's data directory does to the vote record beside its key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -101,6 +101,8 @@ pub struct Disk {
     /// By the id of a scan, the submissions with a decision about it.
     decision_tickets: BTreeMap<String, Vec<SubmissionNumber>>,
     pending_tickets: BTreeSet<SubmissionNumber>,
+    /// The offline entries among the unmatched ones.
+    unmatched_submissions: Vec<Submission>,
     unmatched_heights: BTreeMap<EncodedEntry, u64>,
     /// The depot's committed entries by sequence number, each with its height.
     past_entries: BTreeMap<u64, (u64, PastEntry)>,
@@ -189,11 +191,17 @@ impl Store for Disk {
 
     fn visit_candidates(
         &self,
-        _: &Ledger,
-        _: Option<Card>,
-        _: &mut dyn FnMut(Candidate) -> ControlFlow<()>,
+        ledger: &Ledger,
+        card: Option<Card>,
+        visit: &mut dyn FnMut(Candidate) -> ControlFlow<()>,
     ) -> Result<(), Infallible> {
-        unreachable!("simulated clients send no repetition_check")
+        // Simulated clients send no repetition_check, so only a withdrawal's search for an unmatched entry gets here.
+        let submissions = self.unmatched_submissions.iter().rev();
+        let submissions = submissions.filter(|submission| ledger.describe_entry(&submission.entry).household == card);
+        _ = submissions.cloned().try_for_each(|submission| {
+            visit(Candidate { submission, date: None, movements: Vec::new(), is_reversed: false })
+        });
+        Ok(())
     }
 
     fn find_gap_end_date(&self, ledger: &Ledger) -> Result<Option<Date>, Infallible> {
@@ -285,6 +293,21 @@ impl Transaction for Disk {
                 movements: movements.iter().take_while(|it| it.entry_index == own.index).cloned().collect(),
                 has_effects: true,
             };
+            if submission.is_none() && own.entry.get_offline_tag().is_some() {
+                let position = Position { height: commit.header.height, index: own.index, sequence: entry.sequence };
+                self.unmatched_submissions.push(Submission {
+                    ticket: 0,
+                    id: None,
+                    request_hash: None,
+                    source: None,
+                    context: Default::default(),
+                    decision: None,
+                    entry: own.entry.clone(),
+                    submitted_by: String::new(),
+                    submitted_unix_ms: 0,
+                    state: SubmissionState::Committed(position, commit.outcomes[own.index].clone()),
+                });
+            }
             self.past_entries.insert(entry.sequence, (commit.header.height, entry));
         }
         Ok(())

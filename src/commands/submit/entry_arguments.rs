@@ -133,6 +133,7 @@ impl EntryArguments {
             target_id: self.target_id,
             offline_tag: None,
             offline_proof: None,
+            scan_mark: None,
             after_sequence: self.after_sequence,
             occurred_on: self.occurred_on,
             supplier: self.supplier,

@@ -74,15 +74,16 @@ impl Executor<'_> {
         }
         let execute_kind = |executor: &mut Self, entry: Entry| entry.execute(executor, submitter_name);
         let first_index = self.movements.len();
+        let precedes_shortages = entry.is_arrival() && facts.accepted_on.is_some();
         let Some(tag) = facts.offline_tag else {
-            let precedes_shortages = entry.is_arrival() && facts.accepted_on.is_some();
             self.execute_document(Document::new(&entry, facts), |executor| execute_kind(executor, entry))?;
             return if precedes_shortages { self.settle_shortages(None, first_index) } else { Ok(()) };
         };
         // The goods have moved even if the depot's clock was ahead.
         facts.occurred_on = facts.occurred_on.and_then(OccurredOn::to_date).map(|it| it.min(self.globals.date).into());
         self.execute_document(Document::new(&entry, facts), |it| it.execute_offline_entry(entry, tag, execute_kind))?;
-        if self.has_version_5_rules() { self.settle_shortages(Some(tag), first_index) } else { Ok(()) }
+        let tag = Some(tag).filter(|_| !precedes_shortages);
+        if self.has_version_5_rules() { self.settle_shortages(tag, first_index) } else { Ok(()) }
     }
 
     /// Rejects what an evicted node does in the rest of the block, after its entries were undone or its stock moved.

@@ -182,7 +182,8 @@ impl OfflinePreview {
         if let Entry::Issue(Issue { lines, .. }) = &mut entry {
             *lines = list_issued_lines(lines, &movements, self.committed_ledger.rule_version());
         }
-        Ok(Ok(entry.encode_with_facts(&facts).map_err(RequestError::from)?))
+        let entry = entry.encode_with_facts(&facts).map_err(RequestError::from)?;
+        self.queue.mark_overtaken_arrival(entry, request, history).map(Ok)
     }
 
     /// Returns the outcome and the movements that `entry` would have after the queue.
@@ -229,7 +230,10 @@ impl OfflinePreview {
 
     fn create_tag(&self) -> OfflineTag {
         let base_height = self.committed_ledger.height().try_into().unwrap_or(u32::MAX);
-        OfflineTag { base_height, number: self.next_number, withdrawal: None }
+        let create_tag = |number| OfflineTag { base_height, number, withdrawal: None };
+        // A resent entry may have this height from blocks that were given up.
+        let is_free = |&tag: &OfflineTag| !self.committed_ledger.is_offline_tag_booked(self.queue.depot, tag);
+        (self.next_number..=u16::MAX).map(create_tag).find(is_free).unwrap_or(create_tag(u16::MAX))
     }
 }
 

@@ -31,7 +31,9 @@ impl QueuePreview {
     ) -> Result<EncodedEntry, PrepareError<H::Error>> {
         self.check_waybill_choice(request)?;
         let (depot, entry) = (self.depot, self.prepare_timed_entry(request, history)?);
-        let entry = self.mark_overtaken_arrival(entry, request, history)?;
+        // The offline counter marks an arrival once it has dated it.
+        let is_dated_later = request.is_offline && request.offline_tag.is_none();
+        let entry = if is_dated_later { entry } else { self.mark_overtaken_arrival(entry, request, history)? };
         match &request.expected_lots {
             Some(expected_lots) => Ok(self.execute_entries().choose_expiry_dates(depot, entry, expected_lots)?),
             None => Ok(entry),
@@ -68,14 +70,16 @@ impl QueuePreview {
 
     /// Returns `entry` with its acceptance date if it is an arrival that has supplied offline handovers which ran short of
     /// its goods. A retry has if its lost first try precedes them. Otherwise only the submitter knows.
-    fn mark_overtaken_arrival<H: DepotHistory + ?Sized>(
+    pub(super) fn mark_overtaken_arrival<H: DepotHistory + ?Sized>(
         &mut self,
         entry: EncodedEntry,
         request: &EntryRequest,
         history: &H,
     ) -> Result<EncodedEntry, PrepareError<H::Error>> {
         let (depot, fields) = (self.depot, entry.decode());
-        if !fields.is_arrival() || request.is_offline || request.offline_tag.is_some() {
+        // The tag of a resent entry orders it against the handovers, unless it has had an answer.
+        let is_resent = request.offline_tag.is_some();
+        if !fields.is_arrival() || is_resent && request.precedes_shortage != Some(true) {
             return Ok(entry);
         }
         let ledger = self.execute_entries();
@@ -98,7 +102,8 @@ impl QueuePreview {
         };
         shortages.retain(|(_, shortage)| first_date <= Some(shortage.booked_on));
         // The height of a cut-off node also passes for a first try after the handovers, so an answer overrides it.
-        let precedes_shortage = is_retry && request.precedes_shortage != Some(false)
+        let precedes_shortage = is_resent
+            || is_retry && request.precedes_shortage != Some(false)
             || !shortages.is_empty()
                 && request.precedes_shortage.ok_or_else(|| create_shortage_question(ledger.catalog(), &shortages))?;
         let accepted_on = precedes_shortage.then(|| get_acceptance_date(ledger, history));

@@ -57,6 +57,10 @@ impl EntryRequest {
                 occurred_on: facts.occurred_on,
                 is_offline: facts.offline_tag.is_some(),
                 offline_tag: facts.offline_tag,
+                // A device resends the answer with the entry.
+                precedes_shortage: (matches!(self.kind, EntryKind::Receive | EntryKind::Confirm)
+                    && facts.offline_tag.and(facts.accepted_on).is_some())
+                .then_some(true),
                 is_counted,
                 earlier_move_count: facts.earlier_move_count,
                 ignore_later_counts: self.ignore_later_counts || facts.answers == Answers::IgnoreCounts,

@@ -251,6 +251,21 @@ pub struct EntryRequest {
     /// Shows that the node has accepted this offline entry, so that a clerk may repeat it. It is not part of the entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub offline_proof: Option<String>,
+    /// What a person has decided about this pending issue. A list adds it, so that it reaches a replacement node together
+    /// with the issue. It is not part of the entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(inline)]
+    pub scan_mark: Option<ScanMark>,
+}
+
+/// Why nobody may be told to hand over the goods of a household's issue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ScanMark {
+    /// They were given on paper, and the issue books them.
+    Given,
+    /// A later entry withdraws the issue.
+    Withdrawn,
 }
 
 impl EntryRequest {
@@ -296,6 +311,7 @@ impl EntryRequest {
             predicted_sequence: None,
             offline_tag: None,
             offline_proof: None,
+            scan_mark: None,
         }
     }
 

@@ -15,7 +15,7 @@ use slotledger_http_api::{
 };
 use slotledger_ledger::{EntryKind, EntryRequest};
 use slotledger_replica::{
-    Admitted, Attempt, Draft, LOST_OUTCOME_REASON, Refusal, StaleReason, Store, Submission, View,
+    Admitted, Attempt, Draft, LOST_OUTCOME_REASON, Refusal, ScanDecision, StaleReason, Store, Submission, View,
 };
 use tokio::time::Instant;
 use utoipa::openapi::{RefOr, Schema};
@@ -138,7 +138,10 @@ pub(super) async fn submit_entry(
     if series.source.as_ref().is_some_and(|source| source.chars().count() > MAX_SOURCE_LENGTH) {
         return Err(Problem::unprocessable(format!("source must have at most {MAX_SOURCE_LENGTH} characters")));
     }
-    let draft = Draft { source: series.source, ..parse_draft(&shared, body, &principal)? };
+    let mut draft = Draft { source: series.source, ..parse_draft(&shared, body, &principal)? };
+    let request = &mut draft.request;
+    let is_scan = matches!(request.kind, EntryKind::Issue | EntryKind::Basket) && request.household.is_some();
+    draft.decision = request.scan_mark.take_if(|_| is_scan).map(|mark| ScanDecision::new(&id, mark.into()));
     let attempt = Attempt { id, first_tried_height, previous_id: series.previous_id, checked_id, draft };
     let stated_depot = parse_depot_header(&headers)?;
     let (reading, reply) = loop {
@@ -231,11 +234,11 @@ pub(super) async fn get_submission(
 
 /// State that the goods of a scan were given on paper
 ///
-/// The scan still books them, and nobody is told to hand them over. A repeat changes nothing.
+/// The scan still books them unless it is rejected, and nobody is told to hand them over. A repeat changes nothing.
 #[utoipa::path(put, path = "/v1/entries/{id}/given", params(("id" = String, Path, example = "@0-till-2-0041")), responses(
     (status = 200, description = "The scan, with its `decision`", body = EntryReply),
     (status = 403, description = "The token is an auditor's"),
-    (status = 422, description = "The id names no issue to a household, or that was withdrawn or served offline"),
+    (status = 422, description = "The id names no issue to a household, or that was withdrawn, served offline or is unknown"),
     (status = 504, description = "The node's disk does not answer; repeat the request"),
 ))]
 pub(super) async fn mark_as_given(
@@ -273,7 +276,7 @@ async fn wait_for_commit(shared: &Shared, id: &str, deadline: Instant) -> Result
             let submission = reader.find_submission(id)?;
             let submission =
                 submission.ok_or_else(|| Problem::not_found(format!("this node has no entry with id {id:?}")))?;
-            if submission.is_accepted_above(reading.ledger.height()) {
+            if !view.is_recovered && submission.is_accepted_above(reading.ledger.height()) {
                 return Err(Problem::unavailable(StaleReason::NotRecovered).into());
             }
             let mut reply = describe_submission(reader, shared.config.index, submission, &reading)?;

@@ -4,7 +4,8 @@ use serde_json::{Value, json};
 use slotledger_http_api::{DateJump, DistinctFrom, Downtime, RepetitionCheck};
 use slotledger_ledger::{Date, EntryRequest, OccurredOn, Operation, Registration};
 use slotledger_replica::{
-    Finding, HostClock, RepetitionDraft, Replica, RunningTime, Store, Submission, SubmissionContext, WriteBatch,
+    AcceptedAt, Finding, HostClock, RepetitionDraft, Replica, RunningTime, Store, Submission, SubmissionContext,
+    WriteBatch,
 };
 
 use super::activity::search_ids;
@@ -49,6 +50,8 @@ impl Depot {
         let entry = self.ledger.resolve_request(&request).unwrap();
         let context =
             SubmissionContext::new(&self.ledger, &request, device_hours.map(|it| self.get_device_time_ms(it)));
+        let accepted_at = Some(AcceptedAt { sequence: self.ledger.get_next_sequence(1), date: self.ledger.date() });
+        let context = SubmissionContext { accepted_at, ..context };
         let submission = create_pending_submission(ticket, &ticket.to_string(), &entry);
         let submission = Submission { request_hash: Some([0; 16]), context, submitted_by: "carl".into(), ..submission };
         let batch = WriteBatch { submissions: vec![submission.clone()], ..WriteBatch::default() };
@@ -221,6 +224,38 @@ fn tally_row_is_compared_by_its_date() {
     let scan = create_scan(20, "rice");
     assert!(depot.is_questioned(&scan, Clocks { device_hours: 24.0, age_hours: 48.0, ..clocks }));
     assert!(!depot.is_questioned(&scan, Clocks { device_hours: 72.0, ..clocks }));
+}
+
+#[test]
+fn tally_row_is_compared_with_the_dates_on_which_a_scan_waited_whatever_the_date_of_its_device() {
+    let (mut depot, clocks) = (Depot::new(), Clocks { running_hours: 200.0, ..Clocks::default() });
+    depot.commit_operation(Operation::SetDate(depot.get_day(3)));
+    let entry = depot.queue_request(&create_scan(17, "rice"), Some(0.0)).entry;
+    depot.commit_operation(Operation::SetDate(depot.get_day(5)));
+    depot.append_block(vec![(1, vec![entry])]);
+    depot.store_blocks();
+    let days = (1..=5).filter(|&day| depot.is_questioned(&create_row(17, 7, depot.get_day(day)), clocks));
+    assert_eq!(Vec::from_iter(days), [3, 4, 5]);
+}
+
+#[test]
+fn tally_row_may_replace_a_scan_that_has_booked_another_lot() {
+    let mut depot = Depot::new();
+    for (lot, expires_on) in [("L1", "2098-01-01"), ("L2", "2099-01-01")] {
+        let receipt =
+            json!({"kind": "receive", "item": "amoxicillin", "quantity": 9, "lot": lot, "expires_on": expires_on});
+        depot.commit_request(&receipt, None);
+    }
+    depot.commit_request(&create_scan(17, "amoxicillin"), Some(0.0));
+    for (lot, is_offered) in [("L1", false), ("L2", true)] {
+        let mut row = create_row(17, 5, depot.get_day(0));
+        (row["item"], row["lot"]) = (json!("amoxicillin"), json!(lot));
+        let Finding::Repetition(question, _) = depot.compare_request(&row, Clocks::default()) else {
+            panic!("expected a question about lot {lot}");
+        };
+        assert_eq!(question.answers[0].fields.contains_key("replaces_id"), is_offered, "{}", question.text);
+        assert_eq!(question.text.contains("has booked lot L1"), is_offered, "{}", question.text);
+    }
 }
 
 #[test]

@@ -28,7 +28,7 @@ pub struct Draft {
     pub repetition: Option<RepetitionDraft>,
     /// The id of the scan that is withdrawn together with the submission of this entry.
     pub replaces_id: Option<String>,
-    /// What a resent withdrawal decides. The replica derives it from the request.
+    /// The mark of a scan that another node had, or what a resent withdrawal decides, which the replica derives.
     pub decision: Option<ScanDecision>,
     /// Whether the driver has verified that a node with this key accepted the request under its `offline_tag`.
     pub has_offline_proof: bool,

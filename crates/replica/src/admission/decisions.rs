@@ -5,7 +5,7 @@
 use slotledger_core_api::{SubmissionNumber, SubmitError};
 use slotledger_http_api::{Decision, DecisionKind, Role, get_bound_depot};
 use slotledger_ledger::{
-    Date, EncodedEntry, Entry, EntryKind, EntryRequest, FlagTarget, Movement, OccurredOn, Outcome, RequestError,
+    Date, EncodedEntry, Entry, EntryKind, EntryRequest, FlagTarget, Line, Movement, OccurredOn, Outcome, RequestError,
 };
 
 use super::attempt::{Attempt, Context, Draft};
@@ -75,27 +75,63 @@ impl Replica {
         store: &S,
         (scan_id, submitted_by): (&str, &str),
         clock: HostClock,
-        submit: impl FnOnce(Submission) -> Result<(), SubmitError>,
+        mut submit: impl FnMut(Submission) -> Result<(), SubmitError>,
     ) -> AdmissionResult<SubmissionNumber, S> {
         let context = Context::new(view, store, clock);
         let (scan, decision) = self.find_scan(&context, scan_id)?;
         match decision {
             Some(Decision { kind: DecisionKind::Given, .. }) => return Ok(self.queue.get_last_ticket(view)),
             Some(_) => return Err(create_decided_refusal(scan_id).into()),
-            None => {}
+            None => check_scan_is_known(&scan)?,
         }
-        let new_submission = NewSubmission {
-            id: None,
-            request_hash: Some(Default::default()),
-            source: None,
-            context: SubmissionContext::default(),
-            decision: Some(ScanDecision::new(scan_id, DecisionKind::Given)),
-            entry: scan.entry,
-            submitted_by: submitted_by.into(),
-            submitted_unix_ms: clock.unix_ms,
-            is_unknown: true,
-        };
-        Ok(self.queue.create_submission(view, new_submission, submit)?)
+        let mut ticket = 0;
+        // The scan's own mark is the last, so a repeat completes an interrupted call.
+        for scan in self.list_displacing_scans(&context, &scan)?.into_iter().chain([scan]) {
+            let new_submission = NewSubmission {
+                id: None,
+                request_hash: Some(Default::default()),
+                source: None,
+                context: SubmissionContext::default(),
+                decision: scan.id.map(|id| ScanDecision::new(&id, DecisionKind::Given)),
+                entry: scan.entry,
+                submitted_by: submitted_by.into(),
+                submitted_unix_ms: clock.unix_ms,
+                is_unknown: true,
+            };
+            ticket = self.queue.create_submission(view, new_submission, &mut submit)?;
+        }
+        Ok(ticket)
+    }
+
+    /// Returns the household's earlier waiting scans of the same goods, if the ledger would reject the pending `scan` after
+    /// them. They book its goods instead.
+    fn list_displacing_scans<S: Store>(
+        &self,
+        &Context { view, store, ledger, .. }: &Context<S>,
+        scan: &Submission,
+    ) -> AdmissionResult<Vec<Submission>, S> {
+        let find_household =
+            |it: &Submission| ledger.find_household_number(ledger.describe_entry(&it.entry).household?, None);
+        let (household, entry) = (find_household(scan), scan.entry.decode());
+        let has_item = |line: &Line| entry.get_lines().iter().any(|it| it.item == line.item);
+        let mut scans = Vec::new();
+        for other in self.queue.list_queued_submissions(store).map_err(AdmissionError::Store)? {
+            if other.ticket < scan.ticket
+                && other.entry.is_scan()
+                && find_household(&other) == household
+                && other.entry.decode().get_lines().iter().any(has_item)
+                && let Some(id) = &other.id
+                && self.queue.list_decisions(store, id).map_err(AdmissionError::Store)?.is_empty()
+            {
+                scans.push(other);
+            }
+        }
+        if !scans.is_empty() {
+            let movements = self.predict_queued_movements(view, store).map_err(AdmissionError::Store)?;
+            let is_rejected = |it: &Submission| movements.get(&it.ticket).is_some_and(Vec::is_empty);
+            scans.retain(|other| is_rejected(scan) && !is_rejected(other));
+        }
+        Ok(scans)
     }
 
     /// Returns the outcome and the movements that `draft` would have after the withdrawal of the scan with `scan_id`.
@@ -171,8 +207,10 @@ impl Replica {
             let draft = Draft { request, decision: Some(new_decision), ..draft.clone() };
             return self.collect_request(context, attempt, draft, submissions);
         }
-        let (is_offline, target_id_field) = (request.is_offline, request.target_id.clone());
-        if *request != (EntryRequest { is_offline, target_id: target_id_field, ..EntryRequest::new(request.kind) }) {
+        // The description of a withdrawal has `is_counted`, and an operator may move it to a replacement node.
+        let (is_offline, is_counted) = (request.is_offline, request.is_counted.filter(|&is_counted| is_counted));
+        let plain_request = EntryRequest { target_id: request.target_id.clone(), ..EntryRequest::new(request.kind) };
+        if *request != (EntryRequest { is_offline, is_counted, ..plain_request }) {
             return Err(
                 RequestError::UnexpectedField(request.kind, "other than target_id and is_offline".into()).into()
             );
@@ -182,6 +220,7 @@ impl Replica {
         if decision.as_ref().is_some_and(|it| it.withdrawal_id.is_some()) {
             return Err(create_decided_refusal(target_id).into());
         }
+        check_scan_is_known(&scan)?;
         // Goods may have left under any other scan, so a clerk can only flag it.
         let is_waiting = is_waiting_scan(&scan) && decision.is_none();
         let entry = match scan.get_sequence().filter(|_| draft.role < Role::Supervisor) {
@@ -261,9 +300,12 @@ impl Replica {
         match decision {
             Some(Decision { replacement_id: Some(other_id), .. }) if other_id == id => return Ok(scan),
             None => {}
-            Some(Decision { kind: DecisionKind::Given, withdrawal_id: None, .. }) if kind == DecisionKind::Given => {}
+            // Neither a paper mark nor a clerk's withdrawal after the commit has reversed the scan.
+            Some(Decision { kind: DecisionKind::Given | DecisionKind::Withdrawn, withdrawal_id: None, .. })
+                if kind == DecisionKind::Given => {}
             Some(_) => return Err(create_decided_refusal(scan_id).into()),
         }
+        check_scan_is_known(&scan)?;
         if kind == DecisionKind::Given && !matches!(scan.state, SubmissionState::Committed(_, Outcome::Rejected(_))) {
             self.check_reversible(context, &scan)?;
         }
@@ -423,6 +465,13 @@ impl Replica {
 /// Returns whether nobody can have been told to hand over the goods of `scan` yet.
 fn is_waiting_scan(scan: &Submission) -> bool {
     scan.entry.is_scan() && scan.state == SubmissionState::Pending
+}
+
+/// Refuses a new decision about a `scan` whose entry the node cannot identify, since that would change no booking.
+fn check_scan_is_known(scan: &Submission) -> Result<(), Refusal> {
+    let message = "the node cannot tell whether this scan is in the ledger; look up its household's entries, reverse one by \
+                   its number if its goods never left, and book a handover that is missing";
+    (scan.state != SubmissionState::Unknown).then_some(()).ok_or_else(|| Refusal::Contradiction(message.into()))
 }
 
 /// Returns the date on which the goods of an offline issue were given on paper.

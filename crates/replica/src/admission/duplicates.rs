@@ -218,8 +218,12 @@ impl Comparison<'_> {
                 && recorded.or_else(|| self.find_household(&request)) == household
         };
         let pending = self.queued.iter().rev().filter(|it| it.id.is_some() && is_same_household(it));
-        let mut candidates =
-            Vec::from_iter(pending.map(|it| Candidate { submission: it.clone(), date: None, is_reversed: false }));
+        let mut candidates = Vec::from_iter(pending.map(|it| Candidate {
+            submission: it.clone(),
+            date: None,
+            movements: Vec::new(),
+            is_reversed: false,
+        }));
         // The ledger itself rejects a second reversal or return.
         if card.is_none() && !event.has_goods() {
             return Ok(candidates);
@@ -273,7 +277,10 @@ impl Comparison<'_> {
             }
             (Some(date), None) => {
                 let booking_date = candidate.date.unwrap_or(self.view.ledger.date());
+                // The device's date may be wrong, and the goods may have left on any day on which the scan waited.
+                let accepted_date = candidate.submission.context.accepted_at.map(|accepted_at| accepted_at.date);
                 match candidate.submission.context.created_unix_ms {
+                    _ if is_household && accepted_date.is_some_and(|it| (it..=booking_date).contains(&date)) => true,
                     Some(unix_ms) => date == booking_date || date == self.get_date(unix_ms),
                     // A program may have copied the row of a tally sheet on any later day.
                     None => date == booking_date || date < booking_date && is_household && is_equal,
@@ -454,6 +461,8 @@ impl Comparison<'_> {
             [(candidate, earlier)] if !is_too_old(candidate) => find_replaced_id(event, candidate, earlier),
             _ => None,
         };
+        let other_lot = replaced_id.and_then(|_| event.find_other_lot(&matches[0].0.movements));
+        sentences.extend(other_lot.map(|lot| format!("That entry has booked lot {lot}.")));
         sentences.extend(replaced_id.map(|_| format!("This row has {}.", event.describe_content())));
         let mut question = create_question(event, sentences.join(" "), &distinct_from);
         let create_answer = |id| Answer::new("Same handover: book this row instead", json!({"replaces_id": id}));
@@ -470,7 +479,8 @@ fn is_withdrawn(submission: &Submission, withdrawn_ids: &BTreeSet<String>) -> bo
 fn find_replaced_id<'a>(row: &Event, scan: &'a Candidate, scan_event: &Event) -> Option<&'a String> {
     let is_booked = (scan.date.is_some() || scan_event.request.is_offline)
         && scan_event.get_stated_date().or(scan.date) == row.get_stated_date()
-        && row.has_equal_quantities(scan_event);
+        && row.has_equal_quantities(scan_event)
+        && row.find_other_lot(&scan.movements).is_none();
     let is_replaceable = row.request.kind == EntryKind::LateIssue && scan.submission.is_household_issue();
     scan.submission.id.as_ref().filter(|_| is_replaceable && !is_booked)
 }

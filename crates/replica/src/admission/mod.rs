@@ -34,6 +34,11 @@ use crate::refusal::{AdmissionError, Refusal};
 use crate::replica::Replica;
 use crate::store::Store;
 use crate::view::{StaleReason, View};
+use crate::withdrawals::count_pauses;
+
+/// Each pause costs up to two blocks, and an entry behind this many still meets the deadline.
+const MAX_PAUSE_COUNT: usize = 3;
+const PAUSE_RETRY_AFTER_S: u32 = 2;
 
 impl Replica {
     /// Returns the submission with `attempt`'s id. If there is none, creates one and passes it to `submit`.
@@ -107,7 +112,9 @@ impl Replica {
                     retry::find_first_try_sequence(attempt, view, store).map_err(AdmissionError::Store)?;
                 context.request_time.first_tried_height =
                     context.request_time.first_try_sequence.and(*first_tried_height);
-                self.prepare_entry(&context, draft)?
+                let entry = self.prepare_entry(&context, draft)?;
+                self.check_pause_count(view, store, &entry)?;
+                entry
             }
         };
         let created_unix_ms = draft.repetition.as_ref().map(|repetition| repetition.check.created_unix_ms);
@@ -198,6 +205,23 @@ impl Replica {
         };
         let entry = self.prepare_entry(&context, draft)?;
         Ok(series.append_entry(entry)?)
+    }
+
+    /// Refuses a scan that would wait for too many commits. A withdrawal needs an earlier scan, so that bounds the wait of
+    /// every entry. In an outage, no refusal would shorten it.
+    fn check_pause_count<S: Store>(
+        &mut self,
+        view: &View,
+        store: &S,
+        entry: &EncodedEntry,
+    ) -> Result<(), AdmissionError<S::Error>> {
+        if entry.is_scan() && self.offline_review.is_committing {
+            let preview = self.queue.get_preview(view, store).map_err(AdmissionError::Store)?;
+            if count_pauses(view, preview) >= MAX_PAUSE_COUNT {
+                return Err(SubmitError::QueueFull { retry_after_s: PAUSE_RETRY_AFTER_S }.into());
+            }
+        }
+        Ok(())
     }
 
     /// Returns the entry to queue for `draft`, which is no retry. Submissions and predictions share all of these checks.

@@ -54,7 +54,8 @@ impl Replica {
             self.record_missing_entry(context.view, tag);
         }
         check_view(context.view)?;
-        if u64::from(tag.base_height) >= context.ledger.height() {
+        // A proven entry with such a tag was accepted after blocks that the operators have given up.
+        if u64::from(tag.base_height) >= context.ledger.height() && !draft.has_offline_proof {
             return Err(
                 Refusal::Contradiction(format!("offline_tag {tag} is not from an earlier disk of this node")).into()
             );

@@ -1,7 +1,11 @@
 //! Recognizes a retry, with or without the answers that its first try received, so that it never applies twice.
 
+use std::ops::ControlFlow;
+
 use slotledger_core_api::SubmissionNumber;
-use slotledger_ledger::{EncodedEntry, EntryKind, EntryRequest, ItemHistory, Ledger, OccurredOn, RepeatMatch};
+use slotledger_ledger::{
+    EncodedEntry, EntryKind, EntryRequest, ItemHistory, Ledger, OccurredOn, PastEntry, RepeatMatch,
+};
 
 use super::attempt::Attempt;
 use crate::records::{RequestHash, Submission, SubmissionState};
@@ -128,6 +132,20 @@ pub(super) fn find_first_try_sequence<S: Store>(
         match store.find_commit_height(sequence)? {
             Some(commit_height) if commit_height <= height => sequences.start = sequence + 1,
             _ => sequences.end = sequence,
+        }
+    }
+    // The search has given each entry in a gap the height of the next stored one.
+    if view.gaps.iter().rfind(|gap| gap.has_own_entries).is_some_and(|gap| gap.last_height <= height) {
+        let mut stored_sequence = view.ledger.get_next_sequence(view.depot);
+        let mut visit = |entry: PastEntry| {
+            if entry.sequence < sequences.end {
+                return ControlFlow::Break(());
+            }
+            stored_sequence = entry.sequence;
+            ControlFlow::Continue(())
+        };
+        if !store.visit_entries(view.ledger.get_next_sequence(view.depot), &mut visit)? {
+            return Ok(Some(stored_sequence));
         }
     }
     Ok(Some(sequences.end))

@@ -1,6 +1,8 @@
 //! Whether two requests may record the same event, judged by their content alone.
 
-use slotledger_ledger::{Catalog, Date, EntryKind, EntryRequest, ItemIndex, LineRequest, LotCode, OccurredOn};
+use slotledger_ledger::{
+    Catalog, Date, EntryKind, EntryRequest, ItemIndex, LineRequest, LotCode, Movement, MovementKind, OccurredOn,
+};
 
 /// One line of a request, whatever names and units it was written with.
 struct Goods {
@@ -89,6 +91,14 @@ impl<'a> Event<'a> {
                 .fold(0, u64::saturating_add)
         };
         self.goods.iter().chain(&other.goods).all(|it| sum_quantities(self, it.item) == sum_quantities(other, it.item))
+    }
+
+    /// Returns a lot in `movements` that the request lacks, although it names lots of that item.
+    pub fn find_other_lot<'b>(&self, movements: &'b [Movement]) -> Option<&'b LotCode> {
+        movements.iter().filter(|it| it.kind == MovementKind::Issue).find_map(|Movement { item, lot, .. }| {
+            let lots = || self.goods.iter().filter(|goods| goods.item == *item).map(|goods| &goods.lot);
+            lot.as_ref().filter(|_| lots().any(Option::is_some) && lots().all(|other| other != lot))
+        })
     }
 
     /// Returns whether both are of one kind of event, between the same parties, and of the same goods. The caller compares

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 
 use rand::{Rng, seq::IndexedRandom};
 use serde_json::{Value, json};
-use slotledger_http_api::{Handover, Role};
+use slotledger_http_api::{Handover, HandoverCode, Role};
 use slotledger_replica::{JudgedEntry, Refusal, Store, decide_handover};
 
-use super::{Depot, OPENING_STOCK, World, create_genesis};
+use super::{Depot, OPENING_STOCK, SHARE, World, create_genesis};
 
 const STEP_COUNT: u64 = 150;
 /// The households whose home is depot 0.
@@ -32,9 +32,10 @@ struct Counter {
     event_counts: BTreeMap<&'static str, usize>,
 }
 
-impl Counter {
-    fn get_verdict(&self, id: &str) -> Option<Handover> {
-        let Depot { view, disk, .. } = &self.world.depots[0];
+impl World {
+    /// Returns the verdict of depot 0 on the submission with `id`.
+    pub(super) fn get_verdict(&self, id: &str) -> Option<Handover> {
+        let Depot { view, disk, .. } = &self.depots[0];
         let Ok(submission) = disk.find_submission(id);
         let submission = submission?;
         let entry = JudgedEntry {
@@ -51,10 +52,12 @@ impl Counter {
         let Ok((verdict, _)) = decide_handover(&entry, disk);
         Some(verdict)
     }
+}
 
+impl Counter {
     fn poll_clients(&mut self) {
         for client in std::mem::take(&mut self.clients) {
-            match self.get_verdict(&client.id) {
+            match self.world.get_verdict(&client.id) {
                 Some(verdict) if verdict.is_allowed => *self.handover_counts.entry(client.quantity).or_default() += 1,
                 _ => self.clients.push(client),
             }
@@ -265,4 +268,30 @@ fn reversal_of_a_sequence_number_that_has_not_committed_is_refused() {
         let refusal = world.depots[0].submit_request(kind, request, Role::Supervisor, clock).unwrap_err();
         assert_eq!(refusal.to_string(), format!("target_sequence {sequence} is no committed entry of this depot"));
     }
+}
+
+#[test]
+fn earlier_scan_is_not_handed_over_if_it_takes_the_allowance_of_one_that_was_given_on_paper() {
+    for (quantity, expected_code) in [(SHARE, HandoverCode::AlreadyGiven), (SHARE / 2, HandoverCode::HandOver)] {
+        let mut world = World::create_running(0);
+        let [other_id, first_id, second_id] =
+            [4, 0, 0].map(|card| world.submit_request(0, create_issue(card, quantity)).unwrap().0);
+        let clock = world.get_clock();
+        world.depots[0].mark_as_given(&second_id, clock).unwrap();
+        world.drain_queues();
+        let codes = [other_id, first_id].map(|id| world.get_verdict(&id).unwrap().code);
+        assert_eq!(codes, [HandoverCode::HandOver, expected_code]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a rejected scan does not book its paper handover")]
+fn scan_that_was_given_on_paper_is_booked_although_its_household_has_moved() {
+    let mut world = World::create_running(0);
+    let (clock, (scan_id, _)) = (world.get_clock(), world.submit_request(0, create_issue(0, 10)).unwrap());
+    world.depots[0].mark_as_given(&scan_id, clock).unwrap();
+    assert!(world.apply_operation(json!({"update": {"register_households": {"card": 0, "home_depot": 1}}})));
+    world.drain_queues();
+    let stock = world.get_ledger().get_stock(0, 0);
+    assert_eq!(stock, OPENING_STOCK - 10, "known bug: a rejected scan does not book its paper handover");
 }

@@ -24,7 +24,7 @@ pub struct ChainLink {
 pub type QueuedEntry = (EncodedEntry, Option<String>);
 
 /// A data directory.
-pub struct Backup(Disk, Ledger);
+pub struct Backup(pub Disk, pub Ledger);
 
 pub struct Depot {
     pub index: NodeIndex,

@@ -3,6 +3,7 @@
 use rand::{Rng, seq::SliceRandom};
 use serde_json::{Value, json};
 use slotledger_http_api::Role;
+use slotledger_ledger::OfflineRefusal;
 use slotledger_replica::{Attempt, ClosedReason, Draft, Refusal, SubmissionState};
 
 use super::{Depot, World, create_genesis};
@@ -318,6 +319,75 @@ fn lost_delivery_that_is_entered_anew_after_its_handovers_gives_the_physical_sto
 }
 
 #[test]
+fn lost_delivery_that_is_entered_anew_at_the_open_counter_gives_the_physical_stock() {
+    for (answer_index, is_resent) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut world, _) = create_world_with_lost_delivery();
+        world.drain_queues();
+        world.start_outage();
+        let mut request = create_receipt(500);
+        request["is_offline"] = true.into();
+        let Err(Refusal::Question(question)) = world.submit_request(0, request.clone()) else {
+            panic!("expected the question shortage");
+        };
+        request.as_object_mut().unwrap().extend(question.answers[answer_index].fields.clone());
+        world.submit_request(0, request).unwrap();
+        if is_resent {
+            world.lose_disk();
+        }
+        world.drain_queues();
+        assert_eq!(world.get_ledger().get_stock(0, 0), [300, 500][answer_index], "is_resent: {is_resent}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a premature confirmation of the resend serves a household again")]
+fn premature_confirmation_of_the_resend_serves_no_household_twice() {
+    let mut world = World::create_running(0);
+    world.start_outage();
+    world.submit_request(0, create_offline_issue(0, super::SHARE)).unwrap();
+    // The device is absent.
+    world.sites[0].kept_entries.clear();
+    world.lose_disk();
+    world.drain_queues();
+    world.start_outage();
+    let result = world.submit_request(0, create_offline_issue(0, super::SHARE));
+    assert!(result.is_err(), "known bug: a premature confirmation of the resend serves a household again");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a lost disk stops the service until the resend is confirmed")]
+fn depot_that_has_served_nobody_offline_serves_after_a_lost_disk() {
+    let mut world = World::create_running(0);
+    let record = Some(world.depots[0].get_record());
+    world.depots[0] = Depot::boot(0, Depot::create_empty_disk(&world.genesis_ledger), record, world.create_id());
+    world.wait_for_recovery();
+    let result = world.submit_request(0, json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 0}));
+    assert!(result.is_ok(), "known bug: a lost disk stops the service until the resend is confirmed");
+}
+
+#[test]
+#[should_panic(expected = "known bug: the offline counter refuses a load that was sent during the outage")]
+fn load_that_was_sent_during_the_outage_is_confirmed_at_the_counter() {
+    let mut world = World::create_running(0);
+    world.start_outage();
+    let transfer = json!({"kind": "transfer", "item": "rice", "quantity": 5, "counterparty": 0, "occurred_on": "now"});
+    let (id, _) = world.submit_request(1, transfer).unwrap();
+    (0..20).for_each(|_| world.run_round());
+    let Some(SubmissionState::Committed(position, _)) = world.depots[1].find_state(&id) else {
+        panic!("expected the transfer to commit");
+    };
+    let mut request = create_receipt(5);
+    (request["kind"], request["is_offline"]) = (json!("confirm"), json!(true));
+    (request["counterparty"], request["waybill"]) = (json!(1), json!(position.sequence));
+    match world.submit_request(0, request) {
+        Err(Refusal::Offline(OfflineRefusal::UnknownLoad)) => {
+            panic!("known bug: the offline counter refuses a load that was sent during the outage")
+        }
+        result => _ = result.unwrap(),
+    }
+}
+
+#[test]
 fn household_of_another_depot_is_served_while_resends_are_awaited() {
     let mut world = World::create_running(0);
     world.apply_operation(json!({"update": {"set_collection": {"policy": "any_depot"}}}));
@@ -342,4 +412,45 @@ fn restart_keeps_the_scan_of_a_visitor_while_resends_are_awaited() {
     assert!(world.depots[0].replica.offline.awaits_resend);
     world.drain_queues();
     assert_eq!(world.get_ledger().get_stock(0, 0), stock - 1);
+}
+
+#[test]
+fn count_that_was_first_tried_after_a_gap_is_not_compared_with_the_entries_of_that_gap() {
+    let mut world = World::create_running(0);
+    world.submit_request(0, create_receipt(5)).unwrap();
+    world.commit_unseen_entries(1);
+    world.commit_block(Vec::new());
+    world.depots[0].install_checkpoint(&world.chain);
+    let first_tried_height = world.depots[0].view.ledger.height();
+    world.commit_block(Vec::new());
+    world.depots[0].receive_blocks(&world.chain, world.chain.len() as u64);
+    let count = json!({"kind": "count", "item": "rice", "quantity": 70, "has_unbooked_documents": false});
+    let draft = Draft::new(serde_json::from_value(count).unwrap(), "amina".into(), Role::Supervisor);
+    let (attempt, clock) = (Attempt::new("count".into(), Some(first_tried_height), draft), world.get_clock());
+    world.depots[0].submit_attempt(&attempt, clock).unwrap();
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), 70);
+}
+
+#[test]
+fn handover_from_blocks_that_were_given_up_is_booked_and_so_is_a_later_one_at_its_height() {
+    let [mut former_world, mut world] = [(); 2].map(|()| World::create_running(0));
+    let stock = world.get_ledger().get_stock(0, 0);
+    let height = former_world.chain.len() + 100;
+    let advance_to_height = |world: &mut World| {
+        (world.chain.len()..height).for_each(|_| _ = world.commit_block(Vec::new()));
+        world.depots[0].receive_blocks(&world.chain, height as u64);
+        world.start_outage();
+    };
+    advance_to_height(&mut former_world);
+    former_world.submit_request(0, create_offline_issue(0, 50)).unwrap();
+    let (_, entry) = former_world.sites[0].kept_entries.pop().unwrap();
+    world.sites[0].kept_entries.push(("resent".into(), entry));
+    world.lose_disk();
+    world.drain_queues();
+    assert!(world.chain.len() < height);
+    advance_to_height(&mut world);
+    world.submit_request(0, create_offline_issue(1, 20)).unwrap();
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), stock - 70);
 }

@@ -1,9 +1,9 @@
 //! Histories in which a withdrawal outlives the disk that had its scan, and another issue may get the scan's position.
 
 use serde_json::{Value, json};
-use slotledger_http_api::Role;
+use slotledger_http_api::{HandoverCode, Role};
 use slotledger_ledger::{DateReport, Entry, Outcome};
-use slotledger_replica::{Attempt, Draft, Refusal, Store, SubmissionState};
+use slotledger_replica::{Attempt, Draft, Refusal, Store, Submission, SubmissionState, Transaction};
 
 use super::{Backup, Depot, HOUSEHOLD_COUNT, OPENING_STOCK, QueuedEntry, SHARE, World, create_genesis};
 
@@ -156,7 +156,7 @@ fn withdraw_distant_scan(end_outage: impl FnOnce(&mut World, Vec<QueuedEntry>)) 
     let submission = world.depots[0].submit_request(&scan_id, scan, Role::Clerk, clock).unwrap();
     assert!(submission.entry.is_scan() && submission.get_sequence().is_some(), "{submission:?}");
     let booked_quantity = OPENING_STOCK - DISTANT_ENTRY_COUNT - world.get_ledger().get_stock(0, 0);
-    assert_eq!(submission.is_cancelled_scan(), booked_quantity == 0, "{submission:?}");
+    assert!(!submission.is_cancelled_scan() || booked_quantity == 0, "{submission:?}");
     booked_quantity
 }
 
@@ -271,4 +271,108 @@ fn retry_of_a_replacing_row_that_committed_from_a_lost_disk_is_unknown() {
     let draft = Draft { replaces_id: Some(scan_id), ..Draft::new(request, "amina".into(), Role::Supervisor) };
     let (attempt, clock) = (Attempt::new(id, Some(first_tried_height), draft), world.get_clock());
     assert_eq!(world.depots[0].submit_attempt(&attempt, clock).unwrap().unwrap().state, SubmissionState::Unknown);
+}
+
+#[test]
+fn row_replaces_a_scan_that_a_clerk_has_withdrawn_after_its_commit() {
+    let (mut world, mut row) = World::create_with_tally_row();
+    let (clock, (scan_id, _)) = (world.get_clock(), world.submit_request(0, create_issue()).unwrap());
+    world.drain_queues();
+    let withdrawal = json!({"kind": "reverse", "target_id": scan_id});
+    world.depots[0].submit_request("withdrawal", withdrawal, Role::Clerk, clock).unwrap();
+    (row["quantity"], row["replaces_id"]) = (json!(3), json!(scan_id));
+    world.submit_request(0, row).unwrap();
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK - 3);
+    assert_eq!(world.get_verdict(&scan_id).unwrap().code, HandoverCode::AlreadyGiven);
+}
+
+#[test]
+fn withdrawal_of_a_backup_that_has_committed_since_is_not_rejected() {
+    for (is_scan_committed, is_counter_open) in [(false, false), (true, false), (false, true)] {
+        let (mut world, _) = World::create_with_tally_row();
+        let (scan_id, _) = world.submit_request(0, create_issue()).unwrap();
+        if is_scan_committed {
+            world.drain_queues();
+        }
+        if is_counter_open {
+            world.start_outage();
+        }
+        let (id, _) = world.submit_request(0, json!({"kind": "reverse", "target_id": scan_id})).unwrap();
+        let backup = world.depots[0].take_backup();
+        world.restart_with_intact_disk();
+        world.drain_queues();
+        world.depots[0] = Depot::boot(0, backup, Some(world.depots[0].get_record()), world.create_id());
+        world.drain_queues();
+        assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK);
+        let verdict = world.get_verdict(&id).unwrap();
+        let is_true = matches!(verdict.code, HandoverCode::Recorded | HandoverCode::Unknown);
+        assert!(is_true, "is_scan_committed: {is_scan_committed}, is_counter_open: {is_counter_open}: {verdict:?}");
+    }
+}
+
+#[test]
+fn withdrawal_reverses_its_offline_handover_after_two_lost_disks() {
+    let mut world = World::create_running(0);
+    world.submit_request(0, json!({"kind": "issue", "item": "rice", "quantity": 7, "household": 1})).unwrap();
+    world.start_outage();
+    let issue = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 0, "is_offline": true});
+    let (issue_id, _) = world.submit_request(0, issue).unwrap();
+    world.submit_request(0, json!({"kind": "reverse", "target_id": issue_id})).unwrap();
+    let Ok(mut submissions) = world.depots[0].disk.get_pending_submissions();
+    submissions.retain(|submission| submission.entry.get_offline_tag().is_some());
+    world.sites[0].kept_entries.clear();
+    // The first loss takes the waiting scan, so the handover commits at another position than its withdrawal predicts.
+    let replace_disk = |world: &mut World| {
+        let Backup(mut disk, ledger) = Depot::create_empty_disk(&world.genesis_ledger);
+        submissions.iter().zip(1..).for_each(|(submission, ticket)| {
+            disk.insert_submission(&Submission { ticket, ..submission.clone() }).unwrap();
+        });
+        world.depots[0] = Depot::boot(0, Backup(disk, ledger), None, world.create_id());
+        world.depots[0].receive_blocks(&world.chain, world.chain.len() as u64);
+    };
+    replace_disk(&mut world);
+    while world.get_ledger().get_stock(0, 0) == OPENING_STOCK {
+        world.commit_block(vec![(0, world.depots[0].list_sendable_entries(world.get_ledger()))]);
+        world.depots[0].receive_blocks(&world.chain, world.chain.len() as u64);
+    }
+    replace_disk(&mut world);
+    world.drain_queues();
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK);
+}
+
+#[test]
+fn scan_is_refused_behind_three_pauses_and_each_pause_ends_with_the_commit_of_its_scan() {
+    let (mut world, _) = World::create_with_tally_row();
+    for _ in 0..3 {
+        let (scan_id, _) = world.submit_request(0, create_issue()).unwrap();
+        let Depot { replica, view, .. } = &world.depots[0];
+        let is_review_due = replica.create_review_trigger(view);
+        world.submit_request(0, json!({"kind": "reverse", "target_id": scan_id})).unwrap();
+        assert!(is_review_due(&world.depots[0].view));
+    }
+    assert!(matches!(world.submit_request(0, create_issue()), Err(Refusal::Core(_))));
+    let clock = world.get_clock();
+    world.depots[0].review_state(true, clock);
+    let is_review_due = world.depots[0].replica.create_review_trigger(&world.depots[0].view);
+    assert!(!is_review_due(&world.depots[0].view));
+    world.commit_block(vec![(0, world.depots[0].list_sendable_entries(world.get_ledger()))]);
+    world.depots[0].receive_blocks(&world.chain, world.chain.len() as u64);
+    assert!(is_review_due(&world.depots[0].view));
+    world.submit_request(0, create_issue()).unwrap();
+}
+
+#[test]
+fn decision_about_a_scan_whose_block_was_skipped_is_refused() {
+    let (mut world, mut row) = World::create_with_tally_row();
+    let (clock, (scan_id, _)) = (world.get_clock(), world.submit_request(0, create_issue()).unwrap());
+    world.commit_block(vec![(0, world.depots[0].list_sendable_entries(world.get_ledger()))]);
+    world.commit_block(Vec::new());
+    world.depots[0].install_checkpoint(&world.chain);
+    row["replaces_id"] = json!(scan_id);
+    let mut submit_request = |request| world.submit_request(0, request).map(drop);
+    let results = [submit_request(row), submit_request(json!({"kind": "reverse", "target_id": scan_id}))];
+    for result in results.into_iter().chain([world.depots[0].mark_as_given(&scan_id, clock)]) {
+        assert!(result.unwrap_err().to_string().contains("cannot tell whether this scan is in the ledger"));
+    }
 }

@@ -33,10 +33,12 @@ pub fn visit_candidates(
             let is_last_page = submissions.len() < filter.limit as usize;
             for submission in submissions {
                 filter.before_ticket = submission.ticket;
-                let date = select_effects(connection, &submission)?.map(|effects| effects.date);
+                let (date, movements) = select_effects(connection, &submission)?
+                    .map(|it| (Some(it.date), it.movements))
+                    .unwrap_or_default();
                 let reversal = submission.get_sequence().map(|sequence| select_reversal(connection, sequence));
                 let is_reversed = reversal.transpose()?.flatten().is_some();
-                if visit(Candidate { submission, date, is_reversed }).is_break() {
+                if visit(Candidate { submission, date, movements, is_reversed }).is_break() {
                     continue 'lists;
                 }
             }
