@@ -17,4 +17,4 @@ Found by a model acting as tester, in Chromium on seven nodes of 0.4.0. The test
 Asking about every equal entry whatever its date was rejected: a week of equal daily supplies, typed in one sitting, would meet a question in each row.
 An equal reference of a transfer is not enough either, because it may be a truck's number.
 
-The cost of the log: if a second tab opens during a check, it queues the entry, which is then sent without the form's warnings.
+The cost of the log: if a second tab opens while the first is frozen in a check, it queues the entry, which is then sent without the form's warnings.

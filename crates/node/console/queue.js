@@ -80,6 +80,14 @@ function isRefusal({ state }) {
   return state === "rejected" || state === "refused";
 }
 
+/**
+ * @param {QueueEntry} entry
+ * @returns {boolean} Whether the goods of `entry` have left without a verdict, and the ledger may lack them.
+ */
+function isUnbookedHandover({ state, isGivenOnPaper, isAlreadyGiven }) {
+  return Boolean(isGivenOnPaper || isAlreadyGiven) && !["applied", "booked", "reversed"].includes(state);
+}
+
 /** Dispatches `change` when `entries` may have changed. */
 export class Queue extends EventTarget {
   /** @type {QueueEntry[]} In insertion order. */
@@ -319,8 +327,7 @@ export class Queue extends EventTarget {
     }
     const unclearedSequence =
       previous?.state === "applied" ? previous.submission?.sequence : previous?.unclearedSequence;
-    // A refusal of goods that were given on paper stays until it is booked.
-    if (previous && !isKept(previous) && !(isRefusal(previous) && previous.isGivenOnPaper)) store.delete(previous.key);
+    if (previous && !isKept(previous) && !isUnbookedHandover(previous)) store.delete(previous.key);
     const answers = visitEntries.length > 0 ? acceptDisplayedIssues(visitEntries) : undefined;
     store.add({ ...scan, request: { ...scan.request, ...answers }, answers, isAfterRefusal, unclearedSequence });
     return { id: scan.id, isNew: true };

@@ -33,7 +33,7 @@ export function convertToFinalChanges(entry, { code, reason }) {
   // Whoever has withdrawn the scan did not know of a mark that the node lacks, so its goods must still be booked.
   const isGivenOnPaper = Boolean(entry.isGivenOnPaper && !entry.isPaperReported);
   return ["withdrawn", "served_offline"].includes(code)
-    ? { state: "refused", reason: formatSentence(reason), isGivenOnPaper, wasDelayed: false }
+    ? { state: "refused", reason: formatSentence(reason), isGivenOnPaper, wasDelayed: false, needsFlag: false }
     : null;
 }
 
