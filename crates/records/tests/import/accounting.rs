@@ -604,3 +604,47 @@ fn a_supplier_or_a_reference_that_a_later_version_fills_in_is_a_change() {
         assert_eq!(node.get_change("rice"), 5);
     }
 }
+
+#[test]
+fn a_tally_row_corrects_a_scan_that_committed_in_the_next_ration_period() {
+    let mut node = Node::new();
+    node.set_date("2027-03-03");
+    node.type_entry(json!({"kind": "issue", "household": 7, "item": "rice", "quantity": 50}));
+    node.submissions[0].submitted_on = crate::parse_date("2027-03-02");
+    let file = "date,card,Rice (kg)\n2027-03-02,7,50\n";
+    node.assert_asked(file, "--matching-rows skip", "changed_rows", "entry 0");
+    node.clone().assert_booked(file, "--matching-rows skip --changed-rows skip", &[]);
+    node.import_file(file, "--matching-rows skip --changed-rows reverse").unwrap();
+    node.assert_booked(file, "", &[]);
+    node.type_entry(json!({"kind": "issue", "household": 7, "item": "rice", "quantity": 50}));
+    assert_eq!(node.get_change("rice"), -100);
+}
+
+#[test]
+fn a_tally_row_corrects_a_scanned_item_for_which_its_cell_is_empty() {
+    for cell in ["0", ""] {
+        let mut node = Node::new();
+        let lines = json!([{"item": "rice", "quantity": 20}, {"item": "kerosene", "quantity": 10}]);
+        node.type_entry(json!({"kind": "basket", "household": 7, "lines": lines}));
+        let file = format!("date,card,Rice (kg),Kerosene (l)\n2027-02-10,7,20,{cell}\n");
+        node.assert_asked(&file, "--matching-rows skip", "changed_rows", "entry 0");
+        node.clone().assert_booked(&file, "--matching-rows skip --changed-rows skip", &[]);
+        node.clone().assert_booked("date,card,Rice (kg)\n2027-02-10,7,20\n", "--matching-rows skip", &[]);
+        node.import_file(&file, "--matching-rows skip --changed-rows reverse").unwrap();
+        node.assert_booked(&file, "", &[]);
+        assert_eq!(["rice", "kerosene"].map(|item| node.get_change(item)), [-20, 0]);
+    }
+}
+
+#[test]
+fn a_typed_delivery_note_is_recognized_under_another_date() {
+    let mut node = Node::new();
+    node.type_entry(
+        json!({"kind": "receive", "item": "diesel", "quantity": 5000, "reference": "DN-1", "occurred_on": "now"}),
+    );
+    node.set_date("2027-03-20");
+    let create_file = |date| format!("id,date,kind,item,qty,reference\nR1,{date},receive,diesel,5000,DN-1\n");
+    node.assert_asked(&create_file("2027-02-11"), "", "matching_rows", "entry 0");
+    node.clone().assert_booked(&create_file("2027-02-11"), "--matching-rows skip --changed-rows skip", &[]);
+    assert_eq!(node.import_file(&create_file("2027-03-20"), "").unwrap().steps.len(), 1);
+}

@@ -83,6 +83,8 @@ pub struct FileIdentity {
     pub(crate) hash: String,
     /// The hash of the names of the columns.
     pub(crate) column_hash: String,
+    /// The codes of the items that have a column of their own.
+    pub(crate) tally_items: Vec<String>,
     pub(crate) is_tally: bool,
     /// Without one, a title or the user gives all rows one date, or they have none.
     pub(crate) has_date_column: bool,
@@ -103,6 +105,9 @@ impl FileIdentity {
             hash: format!("{file_hash}-{}{date_suffix}", &hash_bytes(header.options.source.as_bytes())[..8]),
             column_hash: header.hash_names(),
             is_tally: header.layout == Layout::Tally,
+            tally_items: (header.cells.iter())
+                .filter_map(|cell| if let Role::Item(code) = &cell.role { Some(code.clone()) } else { None })
+                .collect(),
             ..Self::default()
         }
     }

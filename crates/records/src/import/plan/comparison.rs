@@ -1,6 +1,7 @@
 //! Finds the booked line that each row of a file stands for, or may stand for.
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use slotledger_ledger::{Date, EntryKind};
 
 use super::{
     claims::{Claims, RowLine},
@@ -16,6 +17,9 @@ use crate::import::{
         options::DepotState,
     },
 };
+
+/// A supplier may reuse the number of a delivery note after this many days.
+const MAX_DELIVERY_NOTE_DAYS: u16 = 31;
 
 /// Pairs the rows with the lines that are booked under their ids, and adds the sheets of those to `scope`.
 pub(super) fn compare_ids<'a>(claims: &mut Claims<'a>, scope: &mut Scope<'a>, depot: &DepotState) {
@@ -177,7 +181,10 @@ pub(super) fn find_matching_lines(claims: &mut Claims, scope: &Scope, depot: &De
             let id = booked.ids.first().map(|id| &**id);
             if is_foreign(booked) && booked.is_standing() { list_name_keys(&booked.line, id) } else { Vec::new() }
         },
-        |row, booked| row.may_have_date(booked.line.date, booked),
+        |row, booked| {
+            row.may_have_date(booked.line.date, booked)
+                || !is_other_sheet(booked) && has_same_delivery_note(row, booked)
+        },
     ));
     for has_id in [false, true] {
         row_indexes.extend(claims.claim_lines(
@@ -209,9 +216,29 @@ pub(super) fn find_matching_lines(claims: &mut Claims, scope: &Scope, depot: &De
     }
     for row_index in row_indexes {
         let row = &mut claims.rows[row_index];
-        let is_equal = row.booked_index.is_some_and(|index| row.is_equal(&claims.history.lines[index]));
+        let booked = row.booked_index.map(|index| &claims.history.lines[index]);
+        let is_equal = booked.is_some_and(|booked| row.is_equal(booked) && !is_scan_booked_later(row, booked));
         (row.is_matching, row.is_changed) = (true, !is_equal);
     }
+}
+
+/// Returns whether `booked` is a scan that committed after the date of `row`, and so counts for a later day than its goods left.
+fn is_scan_booked_later(row: &RowLine, booked: &BookedLine) -> bool {
+    booked.line.kind == EntryKind::Issue
+        && booked.submission.is_live()
+        && !booked.submission.has_lost_source()
+        && booked.linked_line.is_none()
+        && row.line.date.is_some_and(|date| date < booked.submission.date)
+}
+
+/// Returns whether `row` is a receipt with the reference and the quantity of `booked`, at about its date.
+fn has_same_delivery_note(row: &RowLine, booked: &BookedLine) -> bool {
+    let (request, other) = (row.line.request, booked.line.request);
+    let is_near = |date: Date, other: Date| date.max(other).count_days_since(date.min(other)) <= MAX_DELIVERY_NOTE_DAYS;
+    row.line.kind == EntryKind::Receive
+        && request.reference.is_some()
+        && (&request.reference, row.line.quantity) == (&other.reference, booked.line.quantity)
+        && row.line.date.is_some_and(|date| booked.list_dates().any(|other| is_near(date, other)))
 }
 
 /// Returns the sheet of which a new file may correct the date, although the user's rule takes it for another sheet. Three

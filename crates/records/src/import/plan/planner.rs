@@ -195,8 +195,17 @@ fn settle_unmatched_entries(claims: &Claims, scope: &Scope, input: PlanInput, pl
 }
 
 fn settle_changed_rows(claims: &mut Claims, scope: &Scope, input: PlanInput, plan: &mut Plan) {
-    let removed_lines =
-        Vec::from_iter(claims.iter_free_lines().filter(|booked| booked.is_standing() && scope.contains(booked)));
+    // A tally row states each item of its sheet, so it also contradicts a line of its scan for which its cell is empty.
+    let matched_pairs =
+        claims.iter_pairs().filter(|(row, booked)| row.is_matching && booked.line.kind == EntryKind::Issue);
+    let matched_indexes = BTreeSet::from_iter(matched_pairs.map(|(_, booked)| booked.entry_index));
+    let needs_row = |booked: &BookedLine| {
+        scope.contains(booked)
+            || matched_indexes.contains(&booked.entry_index)
+                && booked.source.is_none()
+                && scope.file.tally_items.iter().any(|item| item.eq_ignore_ascii_case(booked.line.item))
+    };
+    let removed_lines = Vec::from_iter(claims.iter_free_lines().filter(|it| it.is_standing() && needs_row(it)));
     plan.differences.changed = describe_pairs(claims, |row| row.is_changed, "differs from", input.catalog);
     plan.differences.removed = describe_entries(&removed_lines, input.catalog);
     let has_used_id = |row: &&RowLine| row.has_used_id;
@@ -233,7 +242,7 @@ fn settle_changed_rows(claims: &mut Claims, scope: &Scope, input: PlanInput, pla
             }));
             for &entry_index in &entry_indexes {
                 let History { submissions, lines, line_ranges, .. } = &claims.history;
-                let is_foreign = |index: usize| !claims.is_claimed[index] && !scope.contains(&lines[index]);
+                let is_foreign = |index: usize| !claims.is_claimed[index] && !needs_row(&lines[index]);
                 let cause = match submissions[entry_index].sequence {
                     None => "is not committed yet; import again when it is",
                     _ if line_ranges[entry_index].clone().any(is_foreign) => {
