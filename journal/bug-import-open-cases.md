@@ -26,6 +26,8 @@ The first fixes left further cases to a guess. Where the file has two readings, 
 | A scan was given on paper in a stall, and committed in the next ration period. Its tally row left it there. | A scan that committed after its row's date differs from that row | `a_tally_row_corrects_a_scan_that_committed_in_the_next_ration_period` |
 | A tally row had 0 for an item of its scan, which stayed booked | Each line of a matched scan needs a figure if the sheet has its column | `a_tally_row_corrects_a_scanned_item_for_which_its_cell_is_empty` |
 | A typed delivery was booked again from a row with the next day's date | A reference and a quantity match within 31 days, except in other sheets of the same layout, which may repeat an order's number | `a_typed_delivery_note_is_recognized_under_another_date` |
+| A tally row was booked beside its scan, which had waited on its device past midnight | An entry may be of the date on which its device made it | `entry_that_waited_on_its_device_overnight_may_be_of_the_previous_date` |
+| `export register` did not read back: LibreOffice made a date of the card `MAR-12`, and a suspended household's size 0 was refused | Such a card gets an apostrophe, and the size 0 is accepted for a household that is suspended or merged | `provisional_households_are_fed_listed_reviewed_and_reported` |
 
 Asking about every renamed sheet that only gains rows had been built and removed before: 33 of the 500 histories of `random_edits` met it. They now meet it at most once for each layout.
 Pairing an undated row with the omitted entry, as a changed row, was rejected: a script that passes `--changed-rows skip` would drop new rows.

@@ -10,6 +10,8 @@ Found by models acting as testers, on real nodes of 0.4.0.
 | A scheduled ration was ignored. | Today's limit served for every period. | `Ledger::predict_catalogs` applies the dated operations day by day. |
 | `resupply plan` said that nobody runs short while 120 t were missing. | It printed neither the valley's total nor the need without a depot. | It prints both. |
 | "To spare" left out goods in transit, while "short" counted them. | Needs took the stock before the transit. | They take the transit first. |
+| A depot was sent the lot that it had on hold, although the sender had another. | The planner knew only the holds on a depot's own stock. | Such a lot meets no need of that depot, and joins no exchange. |
+| The valley had no shortage while only a removed depot had rice. | Its row added the goods of inactive depots. | It omits them from the usable stock. |
 
 Sorting by date is not enough with lots. A depot may use its long-lived lot early and run short later, while another depot's short-lived lot expires unused.
 `find_goods` therefore looks for a chain of exchanges, which is an augmenting path. It costs a scan of all assignments for each such need.

@@ -1,4 +1,4 @@
-# Two wrong orders of a reversed entry and a count
+# Wrong orders of an entry and a count
 
 **Found by** a model acting as tester, on real processes.
 
@@ -6,8 +6,9 @@
 |---|---|---|---|
 | A recount left 30,000 l for 25,000, after a receipt had been reversed and booked again with another time | The node skipped the reversal, which the last count had reflected, but still let its target follow the recount | The target of such a reversal precedes the recount, without a question | `recount_omits_an_entry_whose_reversal_the_last_count_has_reflected` |
 | A reversal changed the difference of a month-end count whose sheet was opened before its target | The reports took every count that was booked after the target to include it | They read the count's cut-off | `reversal_corrects_no_count_whose_cut_off_precedes_its_target` |
+| A corrected figure of a sheet added a truck again that the first figure was stated to include | The recount took each live entry after the cut-off to follow it | Such an entry keeps its side of the last count, unless the recount states another | `recount_includes_the_entries_that_were_stated_to_precede_the_last_count` |
 
-Letting a recount include everything that the last count included was rejected: a recount is how a user corrects a wrong answer about an entry.
+Letting the last count overrule the recount's own answers was rejected: a recount is how a user corrects a wrong answer about an entry.
 
 **Cost.** A report scans once more for generated entries if one of its counts was prepared behind pending entries.
 

@@ -47,6 +47,8 @@ A reversed registration, split or merge leaves a record too. The undoing makes t
 It skips a change whose household another depot has changed since, because that depot has seen the persons. The repeated move has the date of the undoing, and a second record keeps its entry's date, or a repeated `undo-depots --since` would undo it.
 The tests are `undoing_repeats_the_changes_of_members_that_the_thief_has_reversed` and `undoing_does_not_repeat_a_split_that_another_depot_has_made_again`.
 
+A replacement was not repeated if the thief had given its new card to another household. The record now has the household's first card, so the new card need only be free again (`undoing_repeats_a_replacement_whose_new_card_the_thief_has_reused`).
+
 A model acting as tester named too late an entry first, so that the thief's reversal of a false issue was undone. A second undoing with the right number then skipped that issue, whose undo record said "reversed".
 The state now keeps what an undoing has charged again, under the issue's number (`second_undoing_refunds_an_issue_whose_reversal_the_first_has_undone`).
 

@@ -2,7 +2,9 @@
 
 use std::io;
 
-use slotledger_records::spreadsheet::SpreadsheetWriter;
+use serde_json::json;
+use slotledger_ledger::Card;
+use slotledger_records::spreadsheet::{SpreadsheetWriter, protect_code};
 
 use crate::connection::ConnectionArguments;
 use crate::output::print_json;
@@ -43,5 +45,13 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     if arguments.json {
         return print_json(&reply);
     }
-    Ok(create_writer(COLUMNS)?.write_rows(&reply.content.households)?)
+    let rows = reply.content.households.iter().map(|row| {
+        let card = if let Card::Printed(_) = row.household {
+            protect_code(&row.household.to_string())
+        } else {
+            row.household.to_string()
+        };
+        json!({"household": card, "size": row.size, "home_depot": row.home_depot})
+    });
+    Ok(create_writer(COLUMNS)?.write_rows(&Vec::from_iter(rows))?)
 }

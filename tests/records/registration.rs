@@ -55,6 +55,12 @@ fn provisional_households_are_fed_listed_reviewed_and_reported() {
     expect_success(cluster.approve_proposal(1, &id));
     assert_eq!(export_register(""), "household,size,home_depot\n77,0,3\n78,0,3\nSV-1,2,1\nSV-2,4,2\n");
     assert_eq!(export_register("--provisional").lines().count(), 1);
+    cluster.apply_operation("month", "set-household MAR-12 2");
+    cluster.write_file("export.csv", export_register("").replace("\n'MAR-12,2,", "\n'MAR-12,3,"));
+    let import = cluster.run_command_line(0, "import export.csv --proposal export.json");
+    assert!(String::from_utf8_lossy(&import.stderr).contains("0 new, 1 changed"), "{import:?}");
+    cluster.write_file("zero.csv", "household,size\nMAR-12,0\n");
+    expect_failure(cluster.run_command_line(0, "import zero.csv --proposal zero.json"), "at least one person");
     cluster.write_file("old.csv", "household,size\nSV-1,6\n");
     let import = cluster.run_command_line(0, "import old.csv --proposal old.json");
     expect_failure(import, "household SV-1 keeps its size, since persons have left or joined it");

@@ -86,6 +86,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = ImportOptions {
         is_register: arguments.proposal_path.is_some(),
+        allows_size_0: arguments.proposal_path.is_some(),
         kind: arguments.kind,
         date: arguments.date,
         is_late: arguments.is_late,

@@ -96,6 +96,9 @@ impl NodeReader<'_> {
             match household.status {
                 CardStatus::Suspended => ignored_households.push((registration, "stays suspended")),
                 CardStatus::Merged => ignored_households.push((registration, "stays merged into another")),
+                _ if registration.size == 0 => {
+                    bail!("the size of household {} is 0, but a household has at least one person", registration.card)
+                }
                 _ if changed_cards.contains(&household.card) => {
                     ignored_households.push((
                         registration,
@@ -237,6 +240,9 @@ fn convert_reply(reply: EntryReply, today: Date, catalog: &Catalog) -> Submissio
     let is_plausible = (first_date.subtract_days(MAX_STALL_DAYS)..first_date).contains(&clock_date);
     let submitted_on = if is_plausible { clock_date } else { first_date };
     let submitted_on = reply.accepted_date.map_or(submitted_on, |date| date.min(submitted_on));
+    // A device keeps an entry for some hours while its node is down.
+    let created_on = catalog.utc_offset.get_date(first_unix_ms);
+    let submitted_on = if created_on.add_days(1) == submitted_on { created_on } else { submitted_on };
     let source = reply.source.as_deref().and_then(RowSource::parse);
     let midnight_unix_ms = catalog.utc_offset.get_midnight_unix_ms(date);
     let get_minutes = |unix_ms: u64| (unix_ms.saturating_sub(midnight_unix_ms) / 60_000).min(24 * 60 - 1) as u16;
@@ -265,16 +271,26 @@ mod tests {
     use super::*;
 
     /// Returns the minutes of an entry of `kind` that was submitted at 10:00 UTC, with other `times` in minutes.
-    fn get_event_minutes(kind: &str, times: &[(&str, u64)]) -> Option<[u16; 2]> {
+    fn get_event_minutes(kind: &str, times: &[(&str, i64)]) -> Option<[u16; 2]> {
+        create_submission(kind, times).event_minutes
+    }
+
+    fn create_submission(kind: &str, times: &[(&str, i64)]) -> Submission {
         let (catalog, date) = (Catalog::create_sample(), "2027-02-10".parse().unwrap());
         let mut reply = json!({
             "id": "a", "status": "committed", "outcome": "applied", "date": date, "ticket": 1, "submitted_by": "clerk",
             "stale": false, "entry": {"kind": kind, "item": "rice", "quantity": 5},
         });
         for &(name, minutes) in [("submitted_unix_ms", 600)].iter().chain(times) {
-            reply[name] = Value::from(catalog.utc_offset.get_midnight_unix_ms(date) + minutes * 60_000);
+            reply[name] = Value::from(catalog.utc_offset.get_midnight_unix_ms(date) as i64 + minutes * 60_000);
         }
-        convert_reply(serde_json::from_value(reply).unwrap(), date, &catalog).event_minutes
+        convert_reply(serde_json::from_value(reply).unwrap(), date, &catalog)
+    }
+
+    #[test]
+    fn entry_that_waited_on_its_device_overnight_may_be_of_the_previous_date() {
+        let submission = create_submission("issue", &[("created_unix_ms", -120)]);
+        assert_eq!(submission.submitted_on.add_days(1), submission.date);
     }
 
     #[test]

@@ -89,6 +89,12 @@ pub struct EmptyLotHold {
 }
 
 impl Ledger {
+    /// Returns the item and the code of each lot that `depot` has on hold, whether or not it is in stock.
+    pub fn list_held_lots(&self, depot: NodeIndex) -> Vec<(ItemIndex, LotCode)> {
+        let LotHolds(holds) = self.state.get(depot).unwrap_or_default();
+        holds.into_iter().map(|(_, hold)| (hold.item, hold.lot)).collect()
+    }
+
     /// Returns `depot`'s holds on the lots that it has no stock of, oldest first.
     pub fn list_empty_lot_holds(&self, depot: NodeIndex) -> Vec<EmptyLotHold> {
         let LotHolds(mut holds) = self.state.get(depot).unwrap_or_default();

@@ -140,9 +140,10 @@ impl Executor<'_> {
             return Err(Rejection::CardChanged(self.get_card(new_card)));
         }
         let replacement = self.get_replacement(old_card).filter(|replacement| !replacement.origin.is_undone);
+        let first_card = self.get_household(new_card).and_then(|it| it.first_card).unwrap_or(old_card);
         self.record_reversal(
             sequence,
-            replacement.map(|replacement| ReversedChange::Replacement { old_card, replacement }),
+            replacement.map(|replacement| ReversedChange::Replacement { first_card, old_card, replacement }),
         );
         self.withdraw_replacements(old_card);
         // Replacements that officers had undone stood only because of this one.

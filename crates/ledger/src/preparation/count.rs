@@ -37,6 +37,8 @@ struct Ordering {
     entries: BTreeMap<u64, Option<bool>>,
     /// The results of [`find_retracted_sequence`]. Those entries precede an earlier count, whatever their time.
     retracted_sequences: BTreeSet<u64>,
+    /// The entries after its own cut-off that precede the last count.
+    last_counted_ranges: Vec<Range<u64>>,
     later_change: i128,
     has_preceding_pending_entry: bool,
     has_following_pending_entry: bool,
@@ -82,6 +84,7 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
                 window.end_sequence = window.end_sequence.max(count.end_sequence);
                 window.uncertain_end_sequence = window.uncertain_end_sequence.max(count.end_sequence);
                 window.entries.retain(|entry| entry.sequence >= count.end_sequence);
+                ordering.last_counted_ranges = count.counted_ranges.clone();
             }
         }
         if let Some(window) = &window {
@@ -266,6 +269,12 @@ impl<H: DepotHistory + ?Sized> Preparation<'_, H> {
             (OccurredOn::Date(_), _) => timing.precedes_count(window.dates),
             (OccurredOn::Unknown, Some(_)) => None,
             (OccurredOn::Unknown, None) => (!is_uncertain && !has_unbooked_documents).then_some(false),
+        };
+        // Someone has stated that it precedes the last count, unless that count has joined its ranges.
+        let ranges = &ordering.last_counted_ranges;
+        let order = match order == Some(false) && ranges.iter().any(|range| range.contains(&entry.sequence)) {
+            true if target_order != Some(Some(false)) => (ranges.len() < MAX_COUNTED_RANGES).then_some(true),
+            _ => order,
         };
         let listed_answer =
             self.request.find_listed_answer(entry.sequence).filter(|_| target_order != Some(Some(false)));

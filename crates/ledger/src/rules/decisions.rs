@@ -103,7 +103,12 @@ impl Executor<'_> {
                         "card {card} has since been replaced by card {}, and is blocked",
                         self.get_card(new_card)
                     ))),
-                    None => Ok(()),
+                    None => match self.find_first_card(card).and_then(|(_, it)| self.find_merge_target(&it)) {
+                        Some(target) if self.has_version_5_rules() => Err(create_outdated_error(format!(
+                            "the household of card {card} has since merged into that of card {target}"
+                        ))),
+                        _ => Ok(()),
+                    },
                 }
             }
             (operation, _) => match self.transaction.get::<SignedBasis>(proposal.nonce) {
@@ -130,18 +135,26 @@ impl Executor<'_> {
         Some(SignedBasis { is_per_household: item.is_limit_per_household })
     }
 
-    /// Drops the operations that were scheduled before the applied `proposal`, and may admit a key that it has revoked:
-    /// lists of officers, and the new keys and resumptions of the depots that it has changed.
-    pub(super) fn drop_outdated_admissions(&mut self, Proposal { nonce, operation, .. }: &Proposal) {
-        let members = if operation.rotation().is_some() { self.list_subjects(operation) } else { Vec::new() };
-        if !operation.is_officer_change() && members.is_empty() {
+    /// Drops the operations that were scheduled before the applied `proposal`, and would admit what officers have decided
+    /// anew: an officer's or a depot's key, a lot, a card or a ration.
+    pub(super) fn drop_outdated_admissions(&mut self, Proposal { nonce, effective_height, operation }: &Proposal) {
+        use Operation::{RecallLot, ReleaseLot, RestoreAllowance, RestoreCard};
+        // Two scheduled ones of these may be meant for their two dates, in any order of approval.
+        let is_decision = *effective_height == 0
+            && matches!(operation, RecallLot { .. } | ReleaseLot { .. } | RestoreAllowance { .. } | RestoreCard { .. });
+        if !is_decision && operation.rotation().is_none() && !operation.is_officer_change() {
             return;
         }
-        let find_changed_subject = |scheduled: &Operation| match scheduled {
-            Operation::ReplaceKey { .. } | Operation::ResumeDepots { .. } => {
-                let subject = self.list_subjects(scheduled).into_iter().find(|it| members.contains(it));
-                if let Subject::Member(depot) = subject? { Some(format!("depot {depot}")) } else { None }
-            }
+        let subjects = self.list_subjects(operation);
+        let find_changed_subject = |scheduled: &Operation| match scheduled.to_unconditional() {
+            Operation::ReplaceKey { .. }
+            | Operation::ResumeDepots { .. }
+            | ReleaseLot { .. }
+            | RestoreAllowance { .. }
+            | RestoreCard { .. } => match self.list_subjects(scheduled).into_iter().find(|it| subjects.contains(it))? {
+                Subject::Member(depot) => Some(format!("depot {depot}")),
+                _ => Some("the same setting".to_owned()),
+            },
             _ => (scheduled.is_officer_change() && operation.is_officer_change()).then(|| "the officers".to_owned()),
         };
         let proposals = self.transaction.scan::<ScheduledProposal>((0, 0)..=(u64::MAX, u32::MAX));

@@ -103,14 +103,24 @@ impl Executor<'_> {
         }
     }
 
+    /// Returns whether `card` is withdrawn, or has only the empty record that an undone registration leaves.
+    fn is_card_free(&self, card: CardNumber) -> bool {
+        let is_empty = |household: Household| {
+            !household.is_registered()
+                && household.first_card.is_none()
+                && household.usages.iter().all(|usage| usage.quantity == 0)
+        };
+        self.get_withdrawal(card).is_some() || self.get_household(card).is_some_and(is_empty)
+    }
+
     /// Makes each replacement and change of members again that `reversals` have withdrawn, unless one of its cards has
     /// changed since. The latest reversal comes first, because its target may be the basis of the others.
     pub(super) fn restore_reversed_cards(&mut self, reversals: &[(NodeIndex, Reversal)]) {
         for (_, reversal) in reversals {
             match reversal.change {
-                ReversedChange::Replacement { old_card, replacement }
-                    if self.get_withdrawal(replacement.new_card).is_some()
-                        && self.find_former_holder(replacement.new_card).is_some_and(|(card, _)| card == old_card) =>
+                ReversedChange::Replacement { first_card, old_card, replacement }
+                    if self.is_card_free(replacement.new_card)
+                        && self.find_former_holder(first_card).is_some_and(|(card, _)| card == old_card) =>
                 {
                     self.restore_replacement(old_card, replacement)
                 }

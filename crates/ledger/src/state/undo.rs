@@ -102,20 +102,15 @@ pub(crate) struct Reversal {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ReversedChange {
     /// The refunded parts of the usages of the household with `first_card`, and the date and epoch of their booking.
-    Usages {
-        first_card: CardNumber,
-        booked_on: (Date, u32),
-        usages: ClearedUsages,
-    },
+    Usages { first_card: CardNumber, booked_on: (Date, u32), usages: ClearedUsages },
     Replacement {
+        /// The household's first card, which no other household can get.
+        first_card: CardNumber,
         old_card: CardNumber,
         replacement: Replacement,
     },
     /// `next_id` is the first number that a change after the reversal can have.
-    Members {
-        change: MemberChange,
-        next_id: ChangeId,
-    },
+    Members { change: MemberChange, next_id: ChangeId },
 }
 
 /// The last issues with a card, each with its sequence number, that offline entries of the depot with this identifier have

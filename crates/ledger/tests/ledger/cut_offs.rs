@@ -245,6 +245,19 @@ fn recount_omits_an_entry_whose_reversal_the_last_count_has_reflected() {
 }
 
 #[test]
+fn recount_includes_the_entries_that_were_stated_to_precede_the_last_count() {
+    let mut valley = create_started_valley();
+    let sheet = valley.open_sheet(0);
+    let [sequence, _] = [5000, -20].map(|change| valley.apply_request(0, create_live_movement(change)));
+    let create_sheet_count = |quantity| merge_fields(create_count(quantity), &sheet);
+    valley.apply_request(0, merge_fields(create_sheet_count(150_000), json!({"counted_sequences": [sequence]})));
+    valley.apply_request(0, create_sheet_count(105_001));
+    assert_eq!(valley.compute_stock(0, create_sheet_count(105_000)), 104_980);
+    let correction = merge_fields(create_sheet_count(100_000), json!({"uncounted_sequences": [sequence]}));
+    assert_eq!(valley.compute_stock(0, correction), 104_980);
+}
+
+#[test]
 fn receipt_that_is_pending_during_a_count_is_not_added_again() {
     let mut valley = create_started_valley();
     let committed_cut_offs = list_cut_offs(&valley);

@@ -628,3 +628,35 @@ fn scheduled_change_of_a_depot_returns_no_key_that_officers_have_evicted_since()
         assert_eq!(fixture.ledger.committee().hash(), expected_hash, "{is_resumption}");
     }
 }
+
+#[test]
+fn scheduled_release_does_not_lift_a_later_recall() {
+    let mut fixture = Fixture::new();
+    fixture.assert_applied(0, create_lot_receive("L1", Some("2029-01-01")));
+    let [recall, release] =
+        ["recall_lot", "release_lot"].map(|name| json!({name: {"item": "amoxicillin", "lot": "L1"}}));
+    fixture.apply_operation(recall.clone());
+    fixture.schedule_operation(1, release.clone());
+    fixture.apply_operation(release);
+    fixture.apply_operation(recall);
+    fixture.advance_days(1);
+    let issue = json!({"kind": "issue", "item": "amoxicillin", "quantity": 1, "household": 7, "lot": "L1"});
+    fixture.assert_rejected(0, issue, "recalled_lot");
+}
+
+#[test]
+fn scheduled_restoration_that_officers_have_applied_early_does_not_apply_again() {
+    let mut fixture = create_used_ledger();
+    let replacement = |new_card| json!({"kind": "replace_card", "household": 3, "new_card": new_card});
+    fixture.assert_applied(1, create_issue(9, 150));
+    fixture.assert_applied(1, replacement(33));
+    for operation in [json!({"restore_allowance": {"card": 9, "item": "rice"}}), json!({"restore_card": {"card": 3}})] {
+        fixture.schedule_operation(1, operation.clone());
+        fixture.apply_operation(operation);
+    }
+    fixture.assert_applied(1, create_issue(9, 150));
+    fixture.assert_applied(1, replacement(34));
+    fixture.advance_days(1);
+    fixture.assert_rejected(1, create_issue(9, 1), "household_limit");
+    fixture.assert_rejected(1, create_issue(3, 1), "replaced_card");
+}

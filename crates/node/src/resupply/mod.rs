@@ -15,7 +15,7 @@ use slotledger_ledger::{Date, Entitlements, Item, ItemIndex, Ledger, LotView};
 
 use self::horizon::Horizon;
 use self::projection::{Demand, NEVER, Parcel, Projection};
-use self::suggestions::Requests;
+use self::suggestions::{Holds, Requests};
 use crate::storage::IssueTotals;
 
 /// The supply of every item at every depot, at one height. It computes each when it is asked, so a large catalog needs
@@ -28,6 +28,8 @@ pub(crate) struct Planner {
     arrivals: BTreeMap<(NodeIndex, ItemIndex), Arrivals>,
     /// By requesting depot and item.
     requests: BTreeMap<(NodeIndex, ItemIndex), Requests>,
+    /// By item.
+    holds: BTreeMap<ItemIndex, Holds>,
     /// By item.
     horizons: Vec<Horizon>,
 }
@@ -65,12 +67,24 @@ impl Planner {
     /// Plans for `day_count` days after the ledger's date. It reads every household, so it must not run on the HTTP thread.
     pub fn new(ledger: Arc<Ledger>, issues: IssueTotals, day_count: u16) -> Self {
         let entitlements = ledger.sum_entitlements(ledger.date().add_days(1).subtract_days(issues.day_count));
+        let mut holds = BTreeMap::<_, Holds>::new();
+        for depot in ledger.committee().members().iter() {
+            for (item, lot) in ledger.list_held_lots(depot) {
+                holds.entry(item).or_default().entry(lot).or_default().insert(depot);
+            }
+        }
         let mut arrivals = BTreeMap::<_, Arrivals>::new();
         for transfer in ledger.iter_transfers(None) {
             let item = ledger.catalog().find_item(&transfer.item).expect("a waybill's item is in the catalog");
             let Arrivals { quantity, usable_quantities } = arrivals.entry((transfer.receiver, item)).or_default();
             *quantity += transfer.remaining_quantity;
-            let lots = transfer.lots.iter().filter(|lot| is_usable(lot)).map(|lot| (lot.expires_on, lot.quantity));
+            let is_held =
+                |lot| holds.get(&item).and_then(|it| it.get(lot)).is_some_and(|it| it.contains(transfer.receiver));
+            let lots = transfer
+                .lots
+                .iter()
+                .filter(|it| is_usable(it) && !is_held(&it.lot))
+                .map(|lot| (lot.expires_on, lot.quantity));
             for (date, quantity) in lots.chain(transfer.lots.is_empty().then_some((NEVER, transfer.remaining_quantity)))
             {
                 *usable_quantities.entry(date).or_default() += quantity;
@@ -88,7 +102,7 @@ impl Planner {
         let catalogs = ledger.predict_catalogs(day_count);
         let items = 0..ledger.catalog().items.len() as ItemIndex;
         let horizons = items.map(|item| Horizon::new(&ledger, &catalogs, item)).collect();
-        Self { ledger, issues, entitlements, arrivals, requests, horizons }
+        Self { ledger, issues, entitlements, arrivals, requests, holds, horizons }
     }
 
     /// Iterates over `depot`'s supply of each item of the catalog.
@@ -108,15 +122,19 @@ impl Planner {
             let has_entitlements = self.entitlements.get_entitlement(None, index).limit > 0;
             let mut valley = Position { demand, has_entitlements, ..Position::default() };
             for depot in 0..self.ledger.committee().node_count() as NodeIndex {
-                let position = self.get_position(depot, index);
+                let mut position = self.get_position(depot, index);
+                let is_active = self.ledger.committee().members().contains(depot);
+                // No transfer can take the goods of an inactive depot.
+                position.parcels.retain(|_| is_active);
                 valley.add_position(&position);
-                if self.ledger.committee().members().contains(depot) {
+                if is_active {
                     let requests = self.requests.get(&(depot, index)).cloned().unwrap_or_default();
                     depots.push((depot, position.project(item, horizon).1, requests));
                 }
             }
             let (supply, item_name) = (valley.project(item, horizon).0, item.get_name().into());
-            let transfers = suggestions::suggest_transfers(&item.code, horizon.date, depots);
+            let holds = self.holds.get(&index).cloned().unwrap_or_default();
+            let transfers = suggestions::suggest_transfers(&item.code, horizon.date, depots, &holds);
             (ItemTotal { supply, item_name, unassigned_need }, transfers)
         })
     }

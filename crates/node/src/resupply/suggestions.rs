@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use slotledger_crypto::NodeIndex;
+use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_http_api::SuggestedTransfer;
 use slotledger_ledger::{Date, LotCode};
 
@@ -12,6 +12,8 @@ use super::sum_quantities;
 
 /// By the depot that is asked, or `None` for any, the quantity of one depot's requests that no waybill has filled.
 pub(super) type Requests = BTreeMap<Option<NodeIndex>, u64>;
+/// By lot of one item, the depots that have it on hold.
+pub(super) type Holds = BTreeMap<LotCode, NodeSet>;
 
 /// Goods of one depot, lot and expiry date.
 struct Source {
@@ -20,6 +22,8 @@ struct Source {
     expires_on: Date,
     /// False for goods in transit, and for those of a depot that has requested the item.
     is_movable: bool,
+    /// The depots that could not issue the goods.
+    holding_depots: NodeSet,
     spare_quantity: u64,
     is_sending: bool,
 }
@@ -61,6 +65,7 @@ pub(super) fn suggest_transfers(
     item: &str,
     today: Date,
     depots: Vec<(NodeIndex, Projection, Requests)>,
+    holds: &Holds,
 ) -> Vec<SuggestedTransfer> {
     let (mut allocation, mut needs, mut shortages) = (Allocation::default(), Vec::new(), BTreeMap::new());
     for (receiver, projection, requests) in depots {
@@ -68,7 +73,7 @@ pub(super) fn suggest_transfers(
         let create_need = |&(date, quantity): &(Date, u64)| Need { date, receiver, quantity, is_computed: true };
         needs.push(Need { is_computed: false, ..create_need(&(today, requested.saturating_sub(computed_quantity))) });
         needs.extend(projection.unmet_needs.iter().map(create_need));
-        allocation.add_depot(receiver, projection, requested == 0);
+        allocation.add_depot(receiver, projection, requested == 0, holds);
         shortages.insert(receiver, Shortage { computed_quantity, requests });
     }
     needs.sort_by_key(|need| (need.date, need.receiver));
@@ -81,12 +86,13 @@ pub(super) fn suggest_transfers(
 }
 
 impl Allocation {
-    fn add_depot(&mut self, depot: NodeIndex, projection: Projection, may_send: bool) {
+    fn add_depot(&mut self, depot: NodeIndex, projection: Projection, may_send: bool, holds: &Holds) {
         let first_index = self.sources.len();
         self.sources.extend(projection.parcels.into_iter().map(|parcel| {
             let (lot, expires_on, is_movable) = (parcel.lot, parcel.expires_on, may_send && !parcel.is_in_transit);
             let spare_quantity = if is_movable { parcel.quantity } else { 0 };
-            Source { depot, lot, expires_on, is_movable, spare_quantity, is_sending: false }
+            let holding_depots = lot.as_ref().and_then(|lot| holds.get(lot)).copied().unwrap_or_default();
+            Source { depot, lot, expires_on, is_movable, holding_depots, spare_quantity, is_sending: false }
         }));
         self.assignments.extend(projection.met_needs.into_iter().map(|(date, index, quantity)| Assignment {
             source_index: first_index + index,
@@ -142,21 +148,25 @@ impl Allocation {
     fn find_goods(&self, need: &Need, asked_depot: Option<NodeIndex>) -> Option<(usize, Vec<usize>)> {
         let spare_sources = (self.sources.iter().enumerate())
             .filter(|(_, it)| it.spare_quantity > 0 && asked_depot.is_none_or(|depot| depot == it.depot));
-        let lasting_sources = spare_sources.clone().filter(|(_, source)| source.expires_on >= need.date);
+        let lasting_sources = spare_sources
+            .clone()
+            .filter(|(_, it)| it.expires_on >= need.date && !it.holding_depots.contains(need.receiver));
         if let Some((index, _)) =
             lasting_sources.min_by_key(|(_, it)| (it.expires_on, !it.is_sending, Reverse(it.spare_quantity)))
         {
             return Some((index, Vec::new()));
         }
-        let (source_index, source) =
-            spare_sources.filter(|_| asked_depot.is_none()).max_by_key(|it| it.1.expires_on)?;
+        // A chain may bring its goods to any depot.
+        let chain_sources = spare_sources.filter(|(_, it)| asked_depot.is_none() && it.holding_depots.is_empty());
+        let (source_index, source) = chain_sources.max_by_key(|it| it.1.expires_on)?;
         let (mut last_date, mut exchanged_indexes) = (source.expires_on, Vec::new());
         while last_date < need.date {
             let candidates = self.assignments.iter().enumerate().filter_map(|(index, assignment)| {
                 let source = &self.sources[assignment.source_index];
                 let is_own = source.depot == need.receiver && source.expires_on >= need.date;
-                let is_exchangeable =
-                    assignment.quantity > 0 && !assignment.is_requested && (source.is_movable || is_own);
+                let is_exchangeable = assignment.quantity > 0
+                    && !assignment.is_requested
+                    && (source.is_movable && source.holding_depots.is_empty() || is_own);
                 (is_exchangeable && assignment.date <= last_date && source.expires_on > last_date).then_some((
                     is_own,
                     source.expires_on,
@@ -173,7 +183,10 @@ impl Allocation {
     /// Serving day by day spreads each source over many receivers. This deals interchangeable goods again, one receiver
     /// after another, and changes neither what a source gives nor which needs are met.
     fn merge_loads(&mut self) {
-        let is_load = |it: &mut Assignment| !it.is_requested && self.sources[it.source_index].depot != it.receiver;
+        let is_load = |it: &mut Assignment| {
+            let source = &self.sources[it.source_index];
+            !it.is_requested && source.depot != it.receiver && source.holding_depots.is_empty()
+        };
         let mut loads = Vec::from_iter(self.assignments.extract_if(.., is_load));
         let Some(last_date) = loads.iter().map(|load| load.date).max() else { return };
         let get_last_use = |load: &Assignment| self.sources[load.source_index].expires_on.min(last_date);

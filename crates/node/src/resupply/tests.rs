@@ -65,7 +65,8 @@ impl Store {
 /// Carries out the plan, and returns its transfers.
 fn follow_plan(stores: &mut [Store]) -> Vec<SuggestedTransfer> {
     let depots = (0..).zip(&*stores).map(|(depot, store)| (depot, store.project(), store.requests.clone()));
-    let (transfers, mut arrivals) = (suggest_transfers("rice", TODAY, depots.collect()), Vec::new());
+    let (transfers, mut arrivals) =
+        (suggest_transfers("rice", TODAY, depots.collect(), &Default::default()), Vec::new());
     for transfer in transfers.iter().flat_map(|it| std::iter::repeat_n(it, it.quantity as usize)) {
         let stock = &mut stores[usize::from(transfer.sender)].stock;
         let index = stock.iter().position(|&it| it == transfer.expires_on.unwrap_or(NEVER)).expect("the sender has it");

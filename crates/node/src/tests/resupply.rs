@@ -1,9 +1,10 @@
 //! The shortages and suggested transfers of the overview.
 
 use serde_json::{Value, json};
-use slotledger_ledger::{Operation, Proposal, Registration};
+use slotledger_ledger::{Genesis, Ledger, LinkKeyRotation, Operation, Proposal, RULE_VERSION, Registration};
 
-use super::fixture::{Depot, RunningNode, sign_proposal};
+use super::fixture::{Depot, RunningNode, create_parameters, sign_proposal};
+use crate::resupply::Planner;
 
 fn read_overview(depot: &Depot, query: &str) -> Value {
     depot.store_blocks();
@@ -239,4 +240,35 @@ fn held_lot_is_listed_after_it_has_run_out() {
     depot.store_blocks();
     let reply = depot.read_path("/v1/lots?depot=2");
     assert_eq!(reply["empty_lot_holds"], json!([{"item": "amoxicillin", "lot": "A", "hold_sequence": 1}]));
+}
+
+#[test]
+fn depot_gets_no_lot_that_it_has_on_hold() {
+    let mut depot = Depot::new();
+    let create_entry = |kind, lot| json!({"kind": kind, "item": "amoxicillin", "lot": lot, "quantity": 500});
+    let create_receipt = |lot, expires_on: &str| {
+        let mut receipt = create_entry("receive", lot);
+        receipt["expires_on"] = expires_on.into();
+        receipt
+    };
+    depot.append_requests(1, &[create_receipt("L1", "2098-01-01"), create_receipt("L2", "2099-01-01")]);
+    let hold = json!({"kind": "hold_lot", "item": "amoxicillin", "lot": "L1"});
+    let request = json!({"kind": "request_stock", "item": "amoxicillin", "quantity": 200});
+    depot.append_requests(0, &[create_receipt("L1", "2098-01-01"), hold, request]);
+    let transfers = &read_overview(&depot, "")["suggested_transfers"];
+    assert_eq!((transfers.as_array().unwrap().len(), &transfers[0]["lot"]), (1, &json!("L2")));
+}
+
+#[test]
+fn goods_of_a_removed_depot_end_no_shortage_of_the_valley() {
+    let mut depot = Depot::new();
+    depot.genesis = Genesis::from_parameters(create_parameters(5)).unwrap();
+    depot.ledger = Ledger::new(&depot.genesis);
+    register_household(&mut depot, 17, 4, 0);
+    (0..4).for_each(|index| _ = depot.append_requests(index, &[create_write_off("rice", 100_000)]));
+    let committee = depot.ledger.committee().remove_depot(4).unwrap();
+    let rotation = LinkKeyRotation::seal(&depot.config.load_link_key().unwrap(), &committee, RULE_VERSION);
+    depot.append_operation(Operation::RemoveDepot { depot: 4, rotation });
+    let (total, transfers) = Planner::new(depot.ledger.into(), Default::default(), 7).iter_item_plans().next().unwrap();
+    assert_eq!((total.supply.shortage, transfers.len()), (200, 0));
 }

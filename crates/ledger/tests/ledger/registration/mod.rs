@@ -423,3 +423,30 @@ fn undoing_does_not_repeat_a_split_that_another_depot_has_made_again() {
         assert_eq!(fixture.ledger.iter_provisional_changes(None).count(), 1);
     }
 }
+
+#[test]
+fn undoing_repeats_a_replacement_whose_new_card_the_thief_has_reused() {
+    let create_replacement = |card| json!({"kind": "replace_card", "household": card, "new_card": 7});
+    for reuse in [create_replacement(2), create_registration(7, 1)] {
+        let mut fixture = create_fixture();
+        let sequence = fixture.assert_applied(1, create_replacement(1));
+        fixture.advance_days(1);
+        let first_sequence = fixture.assert_applied(1, create_reverse(sequence));
+        fixture.assert_applied(1, reuse);
+        fixture.assert_applied(1, create_issue(7, 10));
+        for operation in list_undoings(&fixture, first_sequence) {
+            let mut fixture = fixture.clone();
+            fixture.submit_operation(operation).unwrap();
+            assert_eq!(fixture.get_card_status(1), CardStatus::Replaced);
+            assert_eq!(fixture.list_remaining([7, 2]), [300, 100]);
+        }
+    }
+}
+
+#[test]
+fn suspension_of_a_card_that_has_merged_since_is_rejected() {
+    let mut fixture = create_fixture();
+    fixture.assert_applied(0, create_merge(2, 1, None));
+    let error = fixture.submit_operation(Operation::SuspendCard { card: 2.into() }).unwrap_err();
+    assert!(error.contains("has since merged into that of card 1"), "{error}");
+}

@@ -29,6 +29,8 @@ pub struct ImportOptions {
     pub column_overrides: Vec<(String, Option<Column>)>,
     /// Reads the file as a register even if it has columns of items.
     pub is_register: bool,
+    /// Accepts a household of size 0, for a caller that checks whether it is suspended or merged.
+    pub allows_size_0: bool,
     /// States that each row with a card or an item, and without the label of a total, is an entry.
     pub has_sections: bool,
     /// The kind of rows that name none.

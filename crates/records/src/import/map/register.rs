@@ -27,7 +27,7 @@ pub(super) fn parse_register(table: &Table, messages: &mut Messages) -> Vec<Regi
             return Err(format!("household {card} stands for a missing value; fill in the card"));
         }
         let size = header.parse_integer(row, Column::Size)?.ok_or("size is blank")?;
-        if size == 0 {
+        if size == 0 && !header.options.allows_size_0 {
             return Err("size is 0, but a household has at least one person".to_owned());
         }
         let is_name = header.get_cell(row, depot_column).is_some_and(|text| text.starts_with(char::is_alphabetic));
