@@ -23,7 +23,7 @@ The first fixes left further cases to a guess. Where the file has two readings, 
 | A count was ordered against a scan by the scan's submission, on the host's clock | The node stores the time of each outcome. An entry has the interval from the earlier of two clocks to its outcome, and a count within it is asked about. | `a_count_between_the_submission_and_the_outcome_of_a_scan_is_asked_about`, `event_time_spans_the_wait_of_a_scan_and_the_disagreement_of_two_clocks` |
 | The product's own sheet was refused for a lot named `TOTAL`, or a depot's name with `; -` | A lot that the depot holds is no label, and a depot's name is also read without the apostrophes that the writer adds | `a_stocktake_sheet_may_have_a_lot_named_total_and_an_escaped_depot_name` |
 | A supplier or a delivery note that a later version filled in was dropped | Only an entry that this release did not import may lack those of its row | `a_supplier_or_a_reference_that_a_later_version_fills_in_is_a_change` |
-| A scan was given on paper in a stall, and committed in the next ration period. Its tally row left it there. | A scan that committed after its row's date differs from that row | `a_tally_row_corrects_a_scan_that_committed_in_the_next_ration_period` |
+| A scan was given on paper in a stall, and committed in the next ration period. Its tally row left it there. | A scan that committed in a later period or month than its row's differs from that row | `a_tally_row_corrects_a_scan_that_committed_in_the_next_ration_period` |
 | A tally row had 0 for an item of its scan, which stayed booked | Each line of a matched scan needs a figure if the sheet has its column | `a_tally_row_corrects_a_scanned_item_for_which_its_cell_is_empty` |
 | A typed delivery was booked again from a row with the next day's date | A reference and a quantity match within 31 days, except in other sheets of the same layout, which may repeat an order's number | `a_typed_delivery_note_is_recognized_under_another_date` |
 | A tally row was booked beside its scan, which had waited on its device past midnight | An entry may be of the date on which its device made it | `entry_that_waited_on_its_device_overnight_may_be_of_the_previous_date` |

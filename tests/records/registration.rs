@@ -56,7 +56,7 @@ fn provisional_households_are_fed_listed_reviewed_and_reported() {
     assert_eq!(export_register(""), "household,size,home_depot\n77,0,3\n78,0,3\nSV-1,2,1\nSV-2,4,2\n");
     assert_eq!(export_register("--provisional").lines().count(), 1);
     cluster.apply_operation("month", "set-household MAR-12 2");
-    cluster.write_file("export.csv", export_register("").replace("\n'MAR-12,2,", "\n'MAR-12,3,"));
+    cluster.write_file("export.csv", &export_register("").replace("\n'MAR-12,2,", "\n'MAR-12,3,"));
     let import = cluster.run_command_line(0, "import export.csv --proposal export.json");
     assert!(String::from_utf8_lossy(&import.stderr).contains("0 new, 1 changed"), "{import:?}");
     cluster.write_file("zero.csv", "household,size\nMAR-12,0\n");

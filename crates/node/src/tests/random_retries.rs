@@ -14,9 +14,6 @@ use super::fixture::Depot;
 use super::migration::{VERSION_4_SCHEMAS, convert_to_version};
 use crate::Config;
 
-const REQUEST_HASH_BYTES: usize = 16;
-const CHECKSUM_BYTES: usize = 4;
-
 #[derive(Clone, Copy, Debug)]
 enum Step {
     ResizePack,
@@ -40,7 +37,8 @@ fn remove_request_hash(config: &Config, id: &str) {
     let connection = Connection::open(config.data_dir.join("ledger.db")).unwrap();
     let query = "SELECT ticket, data FROM submissions WHERE id = ?1";
     let (ticket, mut data): (u64, Vec<u8>) = connection.query_row(query, [id], |row| row.try_into()).unwrap();
-    data.truncate(data.len() - REQUEST_HASH_BYTES - CHECKSUM_BYTES);
+    let (_, later_fields) = postcard::take_from_bytes::<slotledger_replica::Submission>(&data).unwrap();
+    data.truncate(data.len() - later_fields.len());
     data.extend(crc32fast::hash(&[&ticket.to_le_bytes(), id.as_bytes(), &data].concat()).to_le_bytes());
     connection.execute("UPDATE submissions SET data = ?2 WHERE id = ?1", (id, data)).unwrap();
 }

@@ -598,7 +598,7 @@ fn a_supplier_or_a_reference_that_a_later_version_fills_in_is_a_change() {
         let mut kept_node = node.clone();
         kept_node.assert_booked(&create_file(cells), "--changed-rows skip", &[]);
         node.import_file(&create_file(cells), "--changed-rows reverse").unwrap();
-        let request = &node.submissions.last().unwrap().request;
+        let request = &node.submissions[1].request;
         assert_eq!([&request.supplier, &request.reference].map(|it| it.as_deref().unwrap_or("")).join(","), cells);
         node.assert_booked(&create_file(cells), "", &[]);
         assert_eq!(node.get_change("rice"), 5);

@@ -17,6 +17,7 @@ use crate::import::{
         options::DepotState,
     },
 };
+use crate::report::Month;
 
 /// A supplier may reuse the number of a delivery note after this many days.
 const MAX_DELIVERY_NOTE_DAYS: u16 = 31;
@@ -217,18 +218,23 @@ pub(super) fn find_matching_lines(claims: &mut Claims, scope: &Scope, depot: &De
     for row_index in row_indexes {
         let row = &mut claims.rows[row_index];
         let booked = row.booked_index.map(|index| &claims.history.lines[index]);
-        let is_equal = booked.is_some_and(|booked| row.is_equal(booked) && !is_scan_booked_later(row, booked));
+        let is_equal = booked.is_some_and(|booked| row.is_equal(booked) && !is_scan_booked_later(row, booked, depot));
         (row.is_matching, row.is_changed) = (true, !is_equal);
     }
 }
 
-/// Returns whether `booked` is a scan that committed after the date of `row`, and so counts for a later day than its goods left.
-fn is_scan_booked_later(row: &RowLine, booked: &BookedLine) -> bool {
+/// Returns whether `booked` is a scan that committed in a later ration period or month than that of `row`.
+fn is_scan_booked_later(row: &RowLine, booked: &BookedLine, depot: &DepotState) -> bool {
+    let (commit_date, period) = (booked.submission.date, depot.ration_periods.get(row.line.item));
+    let is_earlier = |date: Date| {
+        Month::from(date) < Month::from(commit_date)
+            || period.is_some_and(|it| date < it.start && it.start <= commit_date)
+    };
     booked.line.kind == EntryKind::Issue
         && booked.submission.is_live()
         && !booked.submission.has_lost_source()
         && booked.linked_line.is_none()
-        && row.line.date.is_some_and(|date| date < booked.submission.date)
+        && row.line.date.is_some_and(is_earlier)
 }
 
 /// Returns whether `row` is a receipt with the reference and the quantity of `booked`, at about its date.
