@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A scheduled `replace-key` or `resume-depots` that officers had applied early returned a key that they had evicted since | Only the resulting committee was compared, and that was the same again | A change of a depot drops those two operations if they were scheduled for it before. A scheduled eviction stays. | `scheduled_change_of_a_depot_returns_no_key_that_officers_have_evicted_since` |
-| In the same way, a scheduled `release-lot`, `restore-allowance` or `restore-card` lifted a second recall, gave a second ration or revived a lost card | The same | An immediate decision about that lot, allowance or card drops it | `scheduled_release_does_not_lift_a_later_recall`, `scheduled_restoration_that_officers_have_applied_early_does_not_apply_again` |
+| In the same way, a scheduled `release-lot`, `restore-allowance` or `restore-card` lifted a second recall, gave a second ration or revived a lost card | The same | An immediate release or restoration of that lot, allowance or card drops it. A recall does not, since officers may schedule its end first. | `scheduled_release_does_not_lift_a_later_recall`, `scheduled_restoration_that_officers_have_applied_early_does_not_apply_again` |
 | The suspension of a card that had merged meanwhile read as applied, and its persons collected | Only a replacement outdated it | A merge of the whole household does too | `suspension_of_a_card_that_has_merged_since_is_rejected` |
 | A scheduled suspension applied on the report of a node that had stopped since, and the ledger stalled | A report counted for 256 blocks, which on an idle ledger is no bound in time | When the reporters reach the quorum, all are asked again. Only those who have reported in an earlier round too count. | `scheduled_suspension_waits_with_its_bundle_for_a_running_quorum` |
 

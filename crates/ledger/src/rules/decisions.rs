@@ -138,10 +138,10 @@ impl Executor<'_> {
     /// Drops the operations that were scheduled before the applied `proposal`, and would admit what officers have decided
     /// anew: an officer's or a depot's key, a lot, a card or a ration.
     pub(super) fn drop_outdated_admissions(&mut self, Proposal { nonce, effective_height, operation }: &Proposal) {
-        use Operation::{RecallLot, ReleaseLot, RestoreAllowance, RestoreCard};
+        use Operation::{ReleaseLot, RestoreAllowance, RestoreCard};
         // Two scheduled ones of these may be meant for their two dates, in any order of approval.
         let is_decision = *effective_height == 0
-            && matches!(operation, RecallLot { .. } | ReleaseLot { .. } | RestoreAllowance { .. } | RestoreCard { .. });
+            && matches!(operation, ReleaseLot { .. } | RestoreAllowance { .. } | RestoreCard { .. });
         if !is_decision && operation.rotation().is_none() && !operation.is_officer_change() {
             return;
         }

@@ -651,7 +651,7 @@ fn scheduled_restoration_that_officers_have_applied_early_does_not_apply_again()
     fixture.assert_applied(1, create_issue(9, 150));
     fixture.assert_applied(1, replacement(33));
     for operation in [json!({"restore_allowance": {"card": 9, "item": "rice"}}), json!({"restore_card": {"card": 3}})] {
-        fixture.schedule_operation(1, operation.clone());
+        fixture.schedule_operation(PROPOSAL_DAY + 1, operation.clone());
         fixture.apply_operation(operation);
     }
     fixture.assert_applied(1, create_issue(9, 150));

@@ -591,8 +591,9 @@ fn only_the_named_deliveries_take_a_shortage_back() {
 
 #[test]
 fn a_supplier_or_a_reference_that_a_later_version_fills_in_is_a_change() {
-    for (id, cells) in [("R1", "MedCo,"), ("R1", ",DN-7"), ("", "MedCo,DN-7")] {
-        let create_file = |cells| format!("id,kind,item,qty,supplier,reference\n{id},receive,rice,5,{cells}\n");
+    for (id, cells) in [(["id,", "R1,"], "MedCo,"), (["id,", "R1,"], ",DN-7"), (["", ""], "MedCo,DN-7")] {
+        let [id_name, id] = id;
+        let create_file = |cells| format!("{id_name}kind,item,qty,supplier,reference\n{id}receive,rice,5,{cells}\n");
         let mut node = Node::with_file(&create_file(","));
         node.assert_asked(&create_file(cells), "", "changed_rows", "line 2");
         let mut kept_node = node.clone();

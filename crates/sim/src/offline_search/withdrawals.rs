@@ -130,8 +130,8 @@ fn restored_backup_does_not_commit_a_withdrawn_scan() {
 }
 
 /// Withdraws a scan after [`DISTANT_ENTRY_COUNT`] offline issues of 1 g, and calls `end_outage` with the scan's batch.
-/// Returns the quantity that stays booked for the scan.
-fn withdraw_distant_scan(end_outage: impl FnOnce(&mut World, Vec<QueuedEntry>)) -> u64 {
+/// Returns the quantity that stays booked for the scan, and whether a cancellation has committed in its position.
+fn withdraw_distant_scan(end_outage: impl FnOnce(&mut World, Vec<QueuedEntry>)) -> (u64, bool) {
     let mut world = World::create_running(0);
     let scan = json!({"kind": "issue", "item": "rice", "quantity": 1, "household": 0});
     let (clock, (scan_id, _)) = (world.get_clock(), world.submit_request(0, scan.clone()).unwrap());
@@ -156,30 +156,29 @@ fn withdraw_distant_scan(end_outage: impl FnOnce(&mut World, Vec<QueuedEntry>)) 
     let submission = world.depots[0].submit_request(&scan_id, scan, Role::Clerk, clock).unwrap();
     assert!(submission.entry.is_scan() && submission.get_sequence().is_some(), "{submission:?}");
     let booked_quantity = OPENING_STOCK - DISTANT_ENTRY_COUNT - world.get_ledger().get_stock(0, 0);
-    assert!(!submission.is_cancelled_scan() || booked_quantity == 0, "{submission:?}");
-    booked_quantity
+    (booked_quantity, submission.is_cancelled_scan())
 }
 
 #[test]
 fn withdrawal_reverses_its_scan_after_thousands_of_other_entries() {
-    assert_eq!(withdraw_distant_scan(|_, _| {}), 0);
+    assert_eq!(withdraw_distant_scan(|_, _| {}), (0, true));
 }
 
 #[test]
 fn distant_withdrawal_takes_effect_across_a_restart_with_its_scan_on_air() {
-    let booked_quantity = withdraw_distant_scan(|world, _| {
+    let result = withdraw_distant_scan(|world, _| {
         let entries = world.depots[0].list_sendable_entries(world.get_ledger())[..5].to_vec();
         world.commit_block(vec![(0, entries)]);
         let (backup, record) = (world.depots[0].take_backup(), world.depots[0].get_record());
         world.depots[0] = Depot::boot(0, backup, Some(record), world.create_id());
     });
-    assert_eq!(booked_quantity, 0);
+    assert_eq!(result, (0, true));
 }
 
 #[test]
 fn distant_withdrawal_reverses_a_scan_that_committed_as_the_outage_began() {
-    let booked_quantity = withdraw_distant_scan(|world, scan_batch| _ = world.commit_block(vec![(0, scan_batch)]));
-    assert_eq!(booked_quantity, 0);
+    let result = withdraw_distant_scan(|world, scan_batch| _ = world.commit_block(vec![(0, scan_batch)]));
+    assert_eq!(result, (0, false));
 }
 
 #[test]

@@ -228,7 +228,8 @@ impl Comparison {
             (self.fixture.ledger.get_admin_view().next_nonce, self.fixture.ledger.committee().node_count());
         let result = match date {
             Some(date) => model.schedule_operation(nonce, date, &operation),
-            None => model.apply_operation(operation.clone(), nonce, node_count as u16),
+            None => (model.apply_operation(operation.clone(), nonce, node_count as u16))
+                .map(|()| model.drop_anticipated_operations(&operation)),
         };
         let execution = self.commit_operation(operation.clone(), effective_height);
         self.compare_step((&operation).into(), &format!("{operation:?}"), &execution, result.map(|()| model));

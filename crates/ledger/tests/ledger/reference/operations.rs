@@ -26,6 +26,25 @@ impl Model {
         }
     }
 
+    /// Drops the scheduled releases and restorations that officers have brought forward by the applied `operation`.
+    pub fn drop_anticipated_operations(&mut self, operation: &Operation) {
+        let is_same_household = |card, other| self.find_household(other) == self.find_household(card);
+        let is_anticipated = |scheduled: &Operation| match (operation, scheduled) {
+            (Operation::ReleaseLot { .. }, _) => scheduled == operation,
+            (Operation::RestoreCard { card }, Operation::RestoreCard { card: other }) => {
+                is_same_household(*card, *other)
+            }
+            (
+                Operation::RestoreAllowance { card, item },
+                Operation::RestoreAllowance { card: other, item: other_item },
+            ) => item == other_item && is_same_household(*card, *other),
+            _ => false,
+        };
+        let mut operations = self.scheduled_operations.clone();
+        operations.retain(|_, scheduled| !is_anticipated(scheduled));
+        self.scheduled_operations = operations;
+    }
+
     /// `nonce` was the next one when `operation` was proposed.
     pub fn is_size_current(&self, operation: &Operation, nonce: u64, includes_provisional: bool) -> bool {
         match *operation {
