@@ -4,7 +4,7 @@ Found by models acting as testers. The tests are in `crates/records/tests/import
 
 | How it showed | Fix | Test |
 |---|---|---|
-| A subtotal without a label, but with an id and a date, was booked | It is an error, but only while the row is not booked, so a growing log needs `--sections` once. The first version also stopped a delivery of 1,000 l after five of 200 l, so the summed rows must differ, or the row must count them. | `a_subtotal_with_an_id_and_a_date_stops_only_the_import_that_would_book_it` |
+| A subtotal without a label, but with an id and a date, was booked | It stops the import only while the row is not booked, so a growing log needs `--sections` once. It was an error, and exempted the sum of equal rows in order not to refuse a delivery of 1,000 l after five of 200 l. It is now a question, as described below. | `a_subtotal_with_an_id_and_a_date_stops_only_the_import_that_would_book_it` |
 | A redated sheet with a further correction was booked twice | It is compared with an earlier sheet if they share three quarters of their rows | `a_redated_sheet_with_a_corrected_figure_is_not_booked_beside_the_original` |
 | Under `--source-by id`, the only figure of a stocktake sheet moved, and the old count stayed | A sheet that shares no figure with another of its stocktake prompts the question `source` | `the_only_figure_of_a_stocktake_sheet_is_not_moved_without_a_question` |
 | An omitted row returned with several corrections, and was booked again | A new row of that kind is asked about if it has the omitted row's date, or one before its booking | `an_omitted_row_that_returns_with_several_corrections_is_not_booked_again` |
