@@ -11,4 +11,6 @@ All entries of the intact depots committed in 500 simulations of the new scenari
 
 **Cost.** 25 s of real time.
 
-**A second cause is open.** In 1 of 200 other seeds five nodes could vote, but the two sides of the healed partition followed rival trials for 65 s. That is a defect of the elections, and the test still fails on it.
+**A second cause.** In 1 of 200 other seeds five nodes could vote, but the two sides of the healed partition followed rival trials for 65 s. In that trace the five are split three to two.
+The trial with three votes has a majority, so it does not resign, and runs for up to 23 s. The other side starts its next trial before that one ends, so each side is bound when the other's claim arrives.
+On d5e1cc6d, none of 2,000 seeds showed it: half had syncs of 400 ms, and in the others the intact depots' last entry committed by 103 s. No change aimed at this cause, so it may only have become rarer.
