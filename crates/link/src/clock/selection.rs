@@ -29,6 +29,11 @@ pub fn get_small_support(membership: &Membership) -> usize {
     MAX_SMALL_SUPPORT.min(membership.max_faulty)
 }
 
+/// Returns whether two grids differ by so little that neither can be a recording of the other.
+pub fn are_near(first: &Census, second: &Census) -> bool {
+    (first.grid_us - second.grid_us).abs() < MIN_REPLAY_DELAY_US
+}
+
 /// Removes the members from `other` whose frames may be forged or replayed (T7). A forger lacks their signatures. A
 /// recording is earlier than `own`, and has signers beyond the node's range, which `neighbors` omits.
 pub fn discard_unproven_members(other: &mut Census, own: &Census, neighbors: NodeSet) {
@@ -60,7 +65,7 @@ pub fn find_better_grid<'a>(
     // While the first rotation is counted, liars can lead by chance.
     let margin = if is_started { get_small_support(membership) / 2 } else { 0 };
     let get_rank = |support: usize, census: &Census| (support.max(min_support), census.grid_us);
-    let is_near = |other: &Census| (other.grid_us - own.grid_us).abs() < MIN_REPLAY_DELAY_US;
+    let is_near = |other: &Census| are_near(other, own);
     // T7
     let is_established = |other: &Census| {
         let is_proven = standing.has_recent_quorum
