@@ -543,12 +543,10 @@ fn measure_coordinated_p97_s(strategy: Option<Strategy>, seed: u64) -> f64 {
 
 /// The 97th percentile is about 6.9 s, and varies by seed far less than the 99th.
 #[test]
-#[should_panic(expected = "known bug: parity in a proposal that follows no collection")]
 fn rounds_are_short_on_a_clean_channel() {
     for seed in 1..=3 {
         let p97_s = measure_coordinated_p97_s(None, seed);
-        assert!(p97_s <= 8.5, "seed {seed}: the 97th percentile is {p97_s} s");
-        assert!(p97_s <= 7.3, "known bug: parity in a proposal that follows no collection: seed {seed}, {p97_s} s");
+        assert!(p97_s <= 7.3, "seed {seed}: the 97th percentile is {p97_s} s");
     }
 }
 

@@ -1,6 +1,6 @@
 //! Completes a plan's chunks from parity: as leader for the block, and as voter for the proposal (rules D9 and D10).
 
-use slotledger_crypto::NodeSet;
+use slotledger_crypto::{NodeIndex, NodeSet};
 use slotledger_link::GridTime;
 
 use super::jobs::Computed;
@@ -42,6 +42,11 @@ fn expand_proposal(
     object.ok_or(restored_rows.and_then(Result::err).unwrap_or(RestoreError::Unsolvable))
 }
 
+/// Returns whether the nodes keep the latest coded round for a plan of `leader` that follows `previous`.
+fn is_round_open(previous: &Plan, leader: NodeIndex) -> bool {
+    !previous.has_proposal() && previous.leader == leader
+}
+
 impl Node {
     /// Starts or ends a round with parity, when `schedule` with the identifier `id` replaces `previous`.
     pub(super) fn update_coded_round(&mut self, schedule: &Schedule, id: ObjectId, previous: Option<&Plan>) {
@@ -55,7 +60,7 @@ impl Node {
                 .zip(last_chunk)
                 .map(|(code, window)| CodedRound::new(code, schedule.chunks.clone(), schedule.start, window.start));
             rounds.replace_latest(round);
-        } else if previous.is_none_or(|previous| previous.has_proposal() || previous.leader != plan.leader) {
+        } else if !previous.is_some_and(|previous| is_round_open(previous, plan.leader)) {
             rounds.replace_latest(None);
         } else if let Some((round, parity)) = rounds.latest.as_mut().zip(parity) {
             round.naming = plan.proposal.map(|id| (id, parity.codes.clone()));
@@ -63,6 +68,12 @@ impl Node {
             round.extension_start = Some(schedule.start);
         }
         rounds.polled.take_if(|round| round.naming.as_ref().map(|&(id, _)| id) != plan.proposal);
+    }
+
+    /// Returns the code of the chunks that this node's next plan may name.
+    pub(super) fn find_next_chunk_code(&self) -> Option<&ChunkCode> {
+        let is_open = self.schedule().is_some_and(|schedule| is_round_open(&schedule.plan, self.signer.index));
+        self.grid.coded_rounds.latest.as_ref().filter(|round| is_open && !round.has_failed).map(|round| &round.code)
     }
 
     /// Returns the current round, if the current plan has its chunks or extends their parity.
