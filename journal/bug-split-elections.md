@@ -62,6 +62,17 @@ There, two or three candidates transmit at once, and each gets 20 to 60 answers.
 Four intermediate builds each have one or two stuck runs among seeds 9, 11 and 12, so the cause is among the earliest changes. The [deleted early commit](bug-early-commit-split.md) is one of those, and is the first guess:
 it let nodes commit although the certificate's plan was jammed. That guess is not tested.
 
+A shorter scenario starts the attack at 50 s and ends at 300 s. On its seeds 1 to 10, 4196366f has 9% late entries and a median longest wait of 56 s, and the present code 29% and 91 s.
+In the two stuck runs that were traced, one term gets a lease and collects, but its poll of the block outlasts the lease. Once a second hostile member has had a lease, it jams the other half of the channel, and nothing gets through.
+
+| Tried on those seeds | Late entries | Median of the longest wait, s |
+|---|---|---|
+| None | 29% | 91 |
+| A leader counts as jammed from its start, after three terms without a commit | 29% | 91 |
+| That, all depots sign under a jammed leader, and only a term with a lease ends in a handover | 28% | 89 |
+
+None was kept.
+
 ## What stands in the way
 
 - A standby that has missed the last certificate can start over the running leader, and goes on for its whole trial with 32 votes. That cost 13 s in a run

@@ -92,3 +92,22 @@ fn collection_has_a_fifth_pass_for_an_urgent_batch() {
     };
     assert!((1..=8).any(|seed| list_rounds(Vec::new(), 0.45, seed).iter().any(has_fifth_pass)));
 }
+
+#[test]
+#[should_panic(expected = "known bug: late entries after a step of load under common loss")]
+fn accepted_entries_meet_the_deadline_after_a_step_of_load_under_common_loss() {
+    for seed in 1..=10 {
+        let mut scenario = Scenario { node_count: 30, duration_us: 260 * SECOND_US, ..create_scenario(Vec::new()) };
+        (scenario.medium.loss_model, scenario.medium.loss) = (LossModel::Common, 0.3);
+        let (load, mut rng) =
+            (LoadPhase { from_s: 30, until_s: 70, rate_per_s: 700.0 }, ChaCha8Rng::seed_from_u64(seed));
+        scenario.workload = generate_workload(&scenario, &[load], Skew::Lognormal, &mut rng);
+        let run = slotledger_sim::simulate(&scenario, &create_settings(seed)).unwrap();
+        assert_eq!(run.violation, None, "seed {seed}");
+        let wait_s = Figures::compute(&scenario, &run.record, &Selection::default()).accepted_max_s;
+        assert!(
+            wait_s <= 45.0,
+            "known bug: late entries after a step of load under common loss: seed {seed}, {wait_s} s"
+        );
+    }
+}
