@@ -61,4 +61,5 @@ On its first 30 seeds, the code before that format (4196366f) and after it each 
 In seed 6, four depots restart at 180 s with pending entries, and have caught up at 209 s. Their entries' wait includes those 29 s, so they complain at 214 s, before any leader could have granted them.
 The election is contested, two candidates start, and 61 nodes refuse the proposal of one. That costs 15 s.
 
-**Open.** The wait should start when a restarted node first catches up. It must not restart at each later lag, which a hostile leader can cause. That was not built.
+**Fix.** A node's wait, for a complaint and for suspecting a coordinator, starts with its first report without a lag after a boot, a pause or 13 s without a frame (rule C2).
+Later lags do not restart it, since a hostile leader can cause those. `wait_for_a_complaint_starts_when_a_paused_depot_is_current_again` shows it. A hostile leader can neglect a returning depot for one timeout, as it can any other.

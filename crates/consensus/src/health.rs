@@ -39,6 +39,8 @@ pub struct Health {
     /// Until when the node refuses entries, because its process was paused.
     refusal_end: LocalTime,
     is_resuming: bool,
+    /// The time of the first report without a lag since the node's last absence, if there was one.
+    return_time: Option<LocalTime>,
 }
 
 impl Health {
@@ -56,6 +58,7 @@ impl Health {
             unheard_slots: None,
             refusal_end: now,
             is_resuming: false,
+            return_time: None,
         }
     }
 
@@ -98,6 +101,11 @@ impl Health {
     /// before the pause would hide the lag for a whole lease.
     pub fn is_resuming(&self) -> bool {
         self.is_resuming
+    }
+
+    /// Returns since when a leader could have taken this node's entries, after its boot or its last absence (rule C2).
+    pub fn return_time(&self) -> Option<LocalTime> {
+        self.return_time
     }
 
     pub fn is_sync_overdue(&self, now: LocalTime) -> bool {
@@ -159,16 +167,30 @@ impl Health {
         self.service_time = now;
     }
 
+    /// Records that no leader could have taken this node's entries so far.
+    pub fn record_absence(&mut self) {
+        self.return_time = None;
+    }
+
+    /// Records a report without a lag. Only the first after an absence counts, since a hostile leader can cause later lags.
+    pub fn record_current_report(&mut self, now: LocalTime) {
+        self.return_time.get_or_insert(now);
+    }
+
     /// Restarts the timeout of the disk.
     pub fn record_sync(&mut self, now: LocalTime) {
         self.sync_time = now;
     }
 
-    /// Refuses entries if the process `has_paused`, until a plan can have shown a lag, and that has ended (rule R8).
-    pub fn update_pause(&mut self, has_paused: bool, is_lagging: bool, timing: &Timing, now: LocalTime) {
+    /// Refuses entries if the process `has_paused`, until a plan can have shown a lag, and the node `is_current` (rule R8).
+    /// A lease's length without a frame is an absence too.
+    pub fn update_pause(&mut self, has_paused: bool, is_current: bool, timing: &Timing, now: LocalTime) {
         if has_paused {
             self.refusal_end = now + i64::from(timing.get_entry_timeout_slots()) * SLOT_US;
         }
-        self.is_resuming = now < self.refusal_end || self.is_resuming && is_lagging;
+        if has_paused || (now - self.valid_frame_start) / SLOT_US > timing.get_max_lease_slots().into() {
+            self.record_absence();
+        }
+        self.is_resuming = now < self.refusal_end || self.is_resuming && !is_current;
     }
 }

@@ -118,7 +118,7 @@ impl Node {
         let committed = self.chain.ledger();
         let is_own_entry_late = self.mempool.is_recovered()
             && self
-                .get_wait_start(self.get_latest_ledger())
+                .get_neglect_start(self.get_latest_ledger())
                 .is_some_and(|time| self.count_slots_since(time) >= wait_slots);
         let waiting_count = self.grid.peers.count_waiting_depots(GridTime::of_slot(min_slot), 0);
         (is_own_entry_late

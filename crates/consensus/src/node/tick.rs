@@ -80,7 +80,9 @@ impl Node {
     }
 
     pub(super) fn detect_pause(&mut self) {
-        self.health.update_pause(self.has_paused(self.now), self.is_lagging(), &self.timing, self.now);
+        // A node that has missed a key rotation can read no plan, and so sees no lag.
+        let is_current = !self.is_lagging() && !self.is_stalled(self.now);
+        self.health.update_pause(self.has_paused(self.now), is_current, &self.timing, self.now);
     }
 
     /// Restarts the timeouts of the own entries and of the disk while nothing waits for them.

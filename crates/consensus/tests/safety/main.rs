@@ -1,6 +1,7 @@
 //! Checks each safety rule on one real node, through its frames and its disk. Each refusal is followed or preceded by
 //! the nearest request that the node must accept.
 
+mod absences;
 mod batches;
 mod blocks;
 mod bounds;
