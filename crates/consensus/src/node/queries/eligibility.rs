@@ -43,12 +43,14 @@ impl Node {
     /// Returns whether an honest owner has reported no later height since this node's absence. A plan's height is one
     /// member's word.
     fn is_lag_refuted(&self) -> bool {
-        let (committee, Some(end_slot)) = (self.chain.ledger().committee(), self.candidacy.absence().get_end()) else {
-            return false;
-        };
-        let max_position = Position::Chain(self.chain.height() + 1);
+        self.candidacy.absence().get_end().is_some_and(|end_slot| self.has_level_peers_since(end_slot))
+    }
+
+    /// Returns whether more than f members' heartbeats from `min_slot` on are at most one block ahead of this node.
+    pub(super) fn has_level_peers_since(&self, min_slot: Slot) -> bool {
+        let (committee, max_position) = (self.chain.ledger().committee(), Position::Chain(self.chain.height() + 1));
         let level_nodes = self.grid.peers.filter_nodes(committee.members(), |peer| {
-            peer.progress.heartbeat_slot() >= end_slot
+            peer.progress.heartbeat_slot() >= min_slot
                 && peer.progress.own_position().is_some_and(|position| position <= max_position)
         });
         level_nodes.len() > committee.max_faulty()

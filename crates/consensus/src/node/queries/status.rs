@@ -119,6 +119,16 @@ impl Node {
             / SLOT_US
     }
 
+    /// Returns whether only a plan, which is one member's word, shows a lag, and heartbeats from the stall refute it.
+    fn is_plan_height_refuted(&self, now: LocalTime) -> bool {
+        // Earlier heartbeats may be from the time in which this node was still current.
+        let age_slots = self.count_uncertified_slots(now) - i64::from(self.timing.get_entry_timeout_slots());
+        let age_slots = age_slots.clamp(0, self.timing.get_offline_slots().into()) as Slot;
+        self.network_height.confirmed_height() <= self.chain.height()
+            && !self.has_proof_of_lag()
+            && self.has_level_peers_since(self.link.to_grid(now).unwrap_or_default().slot().saturating_sub(age_slots))
+    }
+
     fn get_state(&self, now: LocalTime) -> State {
         let is_stalled = self.is_stalled(now);
         let is_far_behind = self.network_height.estimate_height(now) > self.chain.height() + NEAR_LAG_BLOCKS;
@@ -134,7 +144,7 @@ impl Node {
             State::Stalled
         } else if !self.link.is_synchronized() {
             State::Synchronizing
-        } else if is_lagging && (is_long_behind || !self.mempool.is_recovered())
+        } else if is_lagging && (!self.mempool.is_recovered() || is_long_behind && !self.is_plan_height_refuted(now))
             || self.committee_trust.is_awaited()
             || self.committee_trust.is_installed
         {
