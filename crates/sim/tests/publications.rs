@@ -102,3 +102,12 @@ fn issues_meet_the_deadline_while_their_depot_and_a_hostile_third_publish() {
         assert!(waits_us[..2].iter().all(|&wait_us| wait_us <= DEADLINE_US), "{waits_us:?}");
     }
 }
+
+/// Only admission limits the pending fragments here.
+#[test]
+fn issues_meet_the_deadline_while_their_depot_submits_fragments_as_fast_as_it_can() {
+    for (hostile_count, seed) in [(0, 1), (10, 1)] {
+        let waits_us = measure_waits_us(31, hostile_count, usize::MAX, seed);
+        assert!(waits_us[..2].iter().all(|&wait_us| wait_us <= DEADLINE_US), "{waits_us:?}");
+    }
+}

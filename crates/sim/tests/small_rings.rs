@@ -150,6 +150,32 @@ fn depot_three_hops_away_commits() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a quorum that needs a depot two hops away stalls")]
+fn quorum_that_needs_a_depot_two_hops_away_commits_within_the_deadline() {
+    let crash = create_fault(FaultKind::Crash, &Vec::from_iter(3..8), 250, 999);
+    let scenario = Scenario { coordinators: vec![0, 1, 2], ..create_idle_scenario(16, vec![crash]) };
+    let mut ring = Ring::start(&scenario, 0, &[], 1);
+    (14..16).for_each(|node| ring.hide_node(node, node - 1..node));
+    ring.assert_ready_within(200, 15, "two hops");
+    ring.play_until(250);
+    (0..4).for_each(|_| ring.assert_commit(1, "known bug: a quorum that needs a depot two hops away stalls"));
+}
+
+/// A node cannot tell the start of a long outage from a change of leader (rule R8).
+#[test]
+#[should_panic(expected = "known bug: a node accepts entries at the start of an outage")]
+fn entry_that_is_accepted_30_s_into_an_outage_commits_within_the_deadline() {
+    let scenario = create_idle_scenario(4, vec![create_fault(FaultKind::Crash, &[2, 3], 60, 200)]);
+    let mut ring = Ring::start(&scenario, 0, &[], 1);
+    ring.play_until(90);
+    let is_refused = !ring.submit_issue(1, 1);
+    assert!(
+        is_refused || ring.wait_until(DEADLINE_S, |ring| ring.is_queue_empty(1)),
+        "known bug: a node accepts entries at the start of an outage"
+    );
+}
+
+#[test]
 #[should_panic(expected = "known bug: a depot with just too many links for a backbone is late")]
 fn depot_with_14_of_59_links_commits_within_the_deadline() {
     let mut scenario = Scenario { coordinators: vec![20, 21, 22], ..create_idle_scenario(60, Vec::new()) };

@@ -191,3 +191,19 @@ fn wiped_node_takes_no_part_in_a_history_without_its_trusted_committee() {
         assert_eq!([status.is_recovered, has_booted, !status.lacks_trusted_committee], [has_committee; 3]);
     }
 }
+
+/// Six of the 18 new depots have not started, so the new quorum needs one of the three that fall silent.
+#[test]
+#[should_panic(expected = "known bug: depots that fall silent after their wave has entered stall the ledger")]
+fn ledger_runs_after_ready_depots_of_a_wave_fall_silent() {
+    let faults = vec![
+        create_fault(FaultKind::Crash, &Vec::from_iter(19..25), 0, 999),
+        create_fault(FaultKind::Byzantine(Strategy::Silent), &[16, 17, 18], 300, 999),
+    ];
+    let growth = grow_ledger(&[Wave { at_s: 60, node_count: 25 }], faults, 400, 1);
+    assert!(growth.member_counts.iter().all(|&(_, time_s)| time_s < 300), "{growth:?}");
+    assert!(
+        growth.longest_stall_s.0 <= MAX_STALL_S,
+        "known bug: depots that fall silent after their wave has entered stall the ledger: {growth:?}"
+    );
+}

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use slotledger_consensus::catch_up::segment::build_segment;
+use slotledger_consensus::catch_up::segment::verify_segment;
 use slotledger_consensus::dissemination::erasure::Encoder;
 use slotledger_consensus::leader::select_transfer;
 use slotledger_consensus::schedule::get_segment_symbol_bytes;
@@ -63,6 +64,28 @@ fn a_block_with_a_forged_signature_is_not_executed() {
     let forged_count = count_allocations(Some(Votes(script.sign_aggregate(&[LEADER], b"forged"))), false);
     let execution_count = allocation_counter::measure(|| drop(ledger.execute(&block.block))).count_total;
     assert!(forged_count + execution_count / 2 < count_allocations(None, true), "{forged_count}, {execution_count}");
+}
+
+/// The certificate signs hashes that only an execution yields; see `journal/bug-unverified-work-and-stale-sums.md`.
+#[test]
+#[should_panic(expected = "known bug: a laggard executes a served block before it verifies the certificate")]
+fn a_served_block_with_a_forged_certificate_is_not_executed() {
+    let script = Script::new();
+    let (ledger, model) = (script.get_ledger(), script.host.node.chain().load_model(2));
+    let block = Script::execute_batch(&ledger, LEADER, (0..500).map(create_issue).collect());
+    let count_allocations = |message: &[u8], commit_count| {
+        let (rows, votes) = (script.create_body(&block).rows, Votes(script.sign_aggregate(&PEERS, message)));
+        let blocks = vec![Box::new(ServedBlock { rows, round: 1, child_hash: None, votes })];
+        let segment = Segment::Chain { base_height: 1, blocks, tip: None };
+        let verify = || verify_segment(&segment, ledger.clone(), &model, &script.host.scheme).commits.len();
+        allocation_counter::measure(|| assert_eq!(verify(), commit_count)).count_total
+    };
+    let valid_count = count_allocations(&Script::get_commit_message(&block), 1);
+    let execution_count = allocation_counter::measure(|| drop(ledger.execute(&block.block))).count_total;
+    assert!(
+        count_allocations(b"forged", 0) + execution_count / 2 < valid_count,
+        "known bug: a laggard executes a served block before it verifies the certificate"
+    );
 }
 
 #[test]
