@@ -12,6 +12,17 @@ It could be verified first, with today's certificates. The segment would need th
 The salt follows from the parent's state and the rows, so the receiver could compute `entries_hash` without executing them. That changes the frame and slows every catch-up, and was not built.
 The first guess, that it needs a second signed hash in every vote, was wrong.
 
+A second look found no cheaper way, all on paper:
+
+| Option | Why not |
+|---|---|
+| Send only the hashes that need an execution | The state root and the effects' hash remain, 64 bytes a block, with the outcomes and the root of the card tree. A served block at peak load has about 300 bytes, and many laggards already miss their time. The notarized tip needs the same. |
+| Prove the salt's seed, a running hash of all entries, once per segment | The sender would need the state after an old block, and the path is longer than the hashes of several blocks. |
+| Execute nothing for a while after a mismatch | One forger would then stop the catch-up, since no segment has an authentic sender. |
+
+Any of them would leave a member the same means, since a laggard also executes the unsigned batches of every proposal that it overhears. Only the depots' shares of work bound both.
+`a_served_block_with_a_forged_certificate_is_not_executed` is the expected failure.
+
 **Sums.** The result of a vote summation was matched to the plan by its start. A signed plan can replace a forged continuation with the same start, and
 the result then removed aggregates that the new tally did not have, which panics. It is now matched by the plan's identifier.
 The test is `a_sum_for_a_forged_continuation_does_not_apply_to_the_signed_plan_with_the_same_start`.
