@@ -150,7 +150,6 @@ fn depot_three_hops_away_commits() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a quorum that needs a depot two hops away stalls")]
 fn quorum_that_needs_a_depot_two_hops_away_commits_within_the_deadline() {
     let crash = create_fault(FaultKind::Crash, &Vec::from_iter(3..8), 250, 999);
     let scenario = Scenario { coordinators: vec![0, 1, 2], ..create_idle_scenario(16, vec![crash]) };
@@ -158,7 +157,7 @@ fn quorum_that_needs_a_depot_two_hops_away_commits_within_the_deadline() {
     (14..16).for_each(|node| ring.hide_node(node, node - 1..node));
     ring.assert_ready_within(200, 15, "two hops");
     ring.play_until(250);
-    (0..4).for_each(|_| ring.assert_commit(1, "known bug: a quorum that needs a depot two hops away stalls"));
+    (0..4).for_each(|_| ring.assert_commit(1, "bare quorum"));
 }
 
 /// A node cannot tell the start of a long outage from a change of leader (rule R8).
