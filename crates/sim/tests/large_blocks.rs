@@ -141,3 +141,22 @@ fn offline_spam_beside_false_laggards_leaves_half_of_the_deadline() {
     let figures = Figures::compute(&scenario, &record, &Selection::default());
     assert!(figures.latency_s.p50 <= 45.0 / 2.0, "{:?}", figures.latency_s);
 }
+
+/// Returns the entries a second that `scenario` commits in the last minute of its load.
+fn measure_throughput(scenario: &Scenario) -> f64 {
+    let run =
+        simulate(&Scenario { duration_us: LOAD_S.end * SECOND_US, ..scenario.clone() }, &create_settings(1)).unwrap();
+    assert_eq!(run.violation, None);
+    let commit_times_us = run.record.entries.iter().filter_map(|entry| entry.commit_us);
+    commit_times_us.filter(|&time_us| time_us > (LOAD_S.end - 60) * SECOND_US).count() as f64 / 60.0
+}
+
+#[test]
+#[should_panic(expected = "known bug: a valley has a lower capacity")]
+fn valley_carries_700_entries_a_second() {
+    let mut scenario = create_load(700.0, Vec::new());
+    scenario.medium.topology = slotledger_medium::Topology::Valley;
+    let committed_per_s = measure_throughput(&scenario);
+    assert!(committed_per_s > 200.0, "{committed_per_s} entries/s");
+    assert!(committed_per_s > 560.0, "known bug: a valley has a lower capacity: {committed_per_s} entries/s");
+}

@@ -605,3 +605,64 @@ fn signed_heights_cross_a_ridge_within_three_minutes_under_false_challenges() {
         );
     }
 }
+
+/// The waiting nodes cannot exclude that the silent member has a later block (rule R6).
+#[test]
+#[should_panic(expected = "known bug: one member that withholds its signed height halts the ledger")]
+fn ledger_resumes_although_one_member_withholds_its_signed_height() {
+    let nodes = Vec::from_iter(0..7);
+    let faults = vec![
+        create_fault(FaultKind::Wipe, &nodes, 1, 2),
+        create_fault(FaultKind::Byzantine(Strategy::Silent), &[6], 3, 999),
+    ];
+    let scenario = create_quiet_scenario(nodes.len(), 300, faults);
+    let mut simulation = start_simulation(&scenario, 0, 1);
+    nodes.iter().for_each(|&node| simulation.set_record_fault(node, RecordFault::Missing));
+    simulation.set_options(Options { resume_height: Some(0), ..Options::default() });
+    simulation.run_until(scenario.duration_us - SECOND_US);
+    let (status, height) = simulation.get_status(0).unwrap();
+    assert!(status.awaited_depots.iter().all(|depot| depot == 6), "{:?}", status.awaited_depots);
+    assert!(height > 0, "known bug: one member that withholds its signed height halts the ledger");
+}
+
+/// The quorum needs every honest node, also those behind the ridge.
+#[test]
+#[should_panic(expected = "known bug: a cold start on a ridge with a bare quorum is slow")]
+fn cold_start_on_a_ridge_with_a_third_of_the_nodes_silent_takes_under_a_minute() {
+    let silence = create_fault(FaultKind::Byzantine(Strategy::Silent), &Vec::from_iter((1..31).step_by(3)), 0, 999);
+    let mut scenario = create_quiet_scenario(31, 60, vec![silence]);
+    scenario.medium.topology = Topology::Ridge;
+    let is_slow = |&seed: &u64| {
+        let mut simulation = start_simulation(&scenario, 0, seed);
+        simulation.run_until(scenario.duration_us);
+        (0..31).all(|node| simulation.get_ledger(node).unwrap().height() == 0)
+    };
+    assert_eq!((0..8).find(is_slow), None, "known bug: a cold start on a ridge with a bare quorum is slow");
+}
+
+/// The entries gather during a loss of the quorum, before the other nodes lose their power too.
+#[test]
+fn cold_start_with_3500_pending_entries_on_slow_hosts_takes_under_a_minute() {
+    const RETURN_S: i64 = 90;
+    let nodes = Vec::from_iter(0..150);
+    let crashes = [(&nodes[99..], 55), (&nodes[..99], 85)];
+    let faults = crashes.map(|(nodes, at_s)| create_fault(FaultKind::Crash, nodes, at_s, RETURN_S));
+    let mut scenario = create_quiet_scenario(nodes.len(), RETURN_S + 61, Vec::new());
+    (scenario.coordinators, scenario.host.verify_ms, scenario.host.sync_ms) = (vec![1, 2, 3, 4, 5], 8.5, 200.0);
+    let load = LoadPhase { from_s: 56, until_s: 84, rate_per_s: 250.0 };
+    scenario.workload = generate_workload(&scenario, &[load], Skew::Lognormal, &mut ChaCha8Rng::seed_from_u64(1));
+    scenario.workload.retain(|row| row.depot < 99 && row.time_us < 84 * SECOND_US);
+    scenario.faults = faults.into();
+    let mut simulation = start_simulation(&scenario, 0, 1);
+    let count_pending = |simulation: &Simulation| -> usize {
+        nodes.iter().map(|&node| simulation.get_status(node).unwrap().0.pending_count).sum()
+    };
+    simulation.run_until(RETURN_S * SECOND_US + 1);
+    let pending_count = count_pending(&simulation);
+    assert!(pending_count >= 3500, "{pending_count} entries are pending");
+    let duration_s = (1..=60).find(|time_s| {
+        simulation.run_until((RETURN_S + time_s) * SECOND_US);
+        count_pending(&simulation) < pending_count / 2
+    });
+    assert!(duration_s.is_some(), "{} of {pending_count} entries are pending", count_pending(&simulation));
+}
