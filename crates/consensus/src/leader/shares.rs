@@ -24,7 +24,7 @@ enum Backlog {
     Finite,
     /// The entries of its offline counter.
     Offline,
-    /// More than the queue of an honest node holds, or more work than its share. A lost report does not end that.
+    /// More than the queue of an honest node holds, or nearly the limit of its work debt. A lost report does not end that.
     Endless,
 }
 
@@ -32,11 +32,20 @@ fn classify_backlog(context: &Context, depot: NodeIndex) -> Backlog {
     let peer = &context.peers[depot];
     let is_largest = peer.progress.report().request == SizeClass::MAX
         || context.peers.estimate_request_bytes(depot) >= SizeClass::MAX.to_bytes();
-    match context.chain.view().get_tip_ledger().has_work_debt(depot) {
+    match context.chain.view().get_tip_ledger().is_near_work_limit(depot) {
         false if peer.demand.has_offline_backlog() => Backlog::Offline,
         false if !is_largest => Backlog::Finite,
         _ => Backlog::Endless,
     }
+}
+
+/// Returns a function from a depot to its weight in a child of `parent`. On a full channel, large entries need more than
+/// an equal share for the guaranteed rate (rule F5).
+pub fn create_weight_function<'a>(context: &Context, parent: &'a Ledger) -> impl Fn(NodeIndex) -> usize + use<'a> {
+    let is_full = context.mempool.share().get_confirmed_size().is_some();
+    let factor = if is_full { context.peers.compute_large_entry_factor(parent) } else { 1 };
+    let depots = context.peers.list_large_entry_depots(parent);
+    move |depot| usize::from(parent.committee().get_weight(depot)) * if depots.contains(depot) { factor } else { 1 }
 }
 
 /// Returns the bytes of `budget` for the offline backlogs, beside the `finite_bytes` of the other depots (rule F4).

@@ -6,3 +6,4 @@ pub(crate) mod sealer;
 mod share;
 
 pub use queue::Mempool;
+pub(crate) use queue::QueueLimits;

@@ -11,6 +11,7 @@ use slotledger_link::LocalTime;
 use super::jobs::Computed;
 use super::state::Node;
 use crate::active_plan::ActivePlan;
+use crate::mempool::QueueLimits;
 use crate::timing::SLOT_US;
 
 impl Core for Node {
@@ -51,7 +52,9 @@ impl Core for Node {
                 let is_loaded = self.grid.leadership.is_loaded(self.get_slot());
                 let max_age_us = is_loaded.then(|| i64::from(self.timing.get_max_queue_slots()) * SLOT_US);
                 let (committed, latest) = (self.chain.ledger(), self.get_latest_ledger());
-                self.mempool.check_room(&entry, committed, latest, &model, max_age_us, self.now)?;
+                let large_entry_factor = self.grid.peers.compute_large_entry_factor(committed);
+                let limits = QueueLimits { max_age_us, large_entry_factor };
+                self.mempool.check_room(&entry, committed, latest, &model, limits, self.now)?;
             }
         }
         let write_id = self.outbox.request_write(Write::Pending(ticket, entry.clone()));

@@ -133,6 +133,12 @@ impl Ledger {
         self.state.get::<WorkDebt>(depot).is_some_and(|debt| debt.get_units_before(self.height() + 1) > 0)
     }
 
+    /// Returns whether the debt of `depot` is so near its limit that its next batch is likely to be cut.
+    pub fn is_near_work_limit(&self, depot: NodeIndex) -> bool {
+        let debt = self.state.get::<WorkDebt>(depot).unwrap_or_default();
+        debt.get_units_before(self.height() + 1) > DEBT_LIMIT_UNITS - 2 * SHARE_UNITS
+    }
+
     /// Returns the depots for which [`Ledger::has_work_debt`] holds.
     pub fn list_work_debtors(&self) -> NodeSet {
         let depots = self.state.scan::<WorkDebt>(0..=NodeIndex::MAX).map(|(depot, _)| depot);

@@ -320,6 +320,15 @@ impl Script {
         self.send_object(ObjectKind::Proposal, &encode(&Proposal { height, lease, motion }))
     }
 
+    /// Sends the proposal of `motion` after a plan that announces it.
+    pub fn send_planned_proposal(&mut self, motion: Motion) {
+        let proposal = encode(&Proposal { height: self.get_ledger().height() + 1, lease: self.ensure_lease(), motion });
+        let id = Encoder::new(ObjectKind::Proposal, &proposal, SYMBOL_BYTES).unwrap().id();
+        self.send_plan(Plan { proposal: Some(id), ..Plan::default() }, LEADER);
+        self.send_object(ObjectKind::Proposal, &proposal);
+        self.finish_plan();
+    }
+
     /// Gives the target a vote window for the proposal with `id`. Returns its report, if it does not vote.
     pub fn poll_proposal(&mut self, id: ObjectId) -> Result<(), Progress> {
         let votes = Section::Votes { voters: [TARGET].into_iter().collect(), uses_owner_windows: false };
