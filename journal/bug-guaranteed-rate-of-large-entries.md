@@ -32,6 +32,7 @@ A run in which no batch has over 8 coded bytes per entry gets the same grants as
 
 - If a third of the depots or more have large entries, the factor is 1. With those 144 depots, 16% of the transfers are refused, and blocks are at 15,000 of their 16,000 bytes. Beside an overload, the factor is 1 even if the channel could carry those entries alone.
   A larger one would give 49 hostile depots most of each block. `transfers_of_over_a_third_of_the_depots_are_accepted_beside_an_overload` is the expected failure.
+- In a valley, whose rounds are longer, 3 of 45 baskets with four new long lots were still refused. `largest_entries_are_accepted_beside_an_overload` is the expected failure.
 - No rule can admit 0.5 of the largest entries a second at every depot: that is about 5,000 coded bytes a second, and the channel carries 2,100.
 - Spammers that start at 700 entries/s pause parity, which makes any depot's entries late. On seeds 930001 and 930002, the five depots waited for up to 86 and 33 s, and 39 and 2 of their 350 entries were refused.
 
