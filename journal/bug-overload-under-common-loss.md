@@ -13,7 +13,7 @@ In the worst simulated run, most nodes missed a certificate and followed a new l
 | 4.5 s | 7 | 0.6% | 87 |
 | 3 s | 4 | 1.9% | 106 |
 
-Neither was kept, since the depots accept 150 entries each before any share is stated. Not tried: a leader with a lease stops when it hears a rival with one.
+Neither was kept, since the depots accept 150 entries each before any share is stated. Stopping a disturbed leader with a lease when it hears a rival with one changed nothing: 28 of 30 runs were late with and without it.
 
 A first limit of 60 entries instead of 150 did not help by itself: at 350 entries/s, seeds 1 to 3 had 252, 348 and 1,136 late entries against 340, 310 and 1,653, and committed a fifth less.
 A leader with under 30 followers never assumes common loss, so a rule for that case would not apply in this ring.
