@@ -76,6 +76,8 @@ class ModelLedger:
         self.proposals = PendingProposals()
         self.register.rule_version = genesis["version"]
         self.block_dates = history.block_dates
+        self.weight_changes = {each["height"]: each["committee"]["weights"] for each in history.committee_changes}
+        self.suspended_depots: set[int] = set()
         self.date = self.start_date = date.fromisoformat(genesis["start_date"])
         self.period_days = {item["code"]: item["period_days"] for item in genesis["items"] if item.get("period_days")}
         self.quorum = genesis["quorum"]
@@ -85,6 +87,8 @@ class ModelLedger:
         return self.households.get(card, card)
 
     def start_block(self, block: Json) -> None:
+        if weights := self.weight_changes.get(block.get("height")):
+            self.suspended_depots = {depot for depot, weight in enumerate(weights) if weight == 0}
         if block_date := self.block_dates.get(block.get("height", 0)):
             self.advance_date(date.fromisoformat(block_date))
         self.proposals.failed_depots.clear()

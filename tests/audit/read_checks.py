@@ -76,7 +76,7 @@ def is_overview_correct(exchange: Exchange, model: ModelLedger) -> bool:
     stock, usable_stock = Counter[str](), Counter[str]()
     for (depot, item), quantity in model.stock.items():
         stock[item] += quantity
-        usable_stock[item] += quantity if model.is_usable(depot, item) else 0
+        usable_stock[item] += quantity if model.is_usable(depot, item) and depot not in model.suspended_depots else 0
     rows = {row["item"]: (row["stock"], row["usable_stock"], row["in_transit"]) for row in exchange.reply["totals"]}
     return all(rows.get(item, (0, 0, 0)) == (stock[item], usable_stock[item], in_transit[item]) for item in stock)
 
