@@ -9,4 +9,4 @@ directory=$(mktemp -d)
 trap 'rm -r "$directory"' EXIT
 cd "$directory"
 schemathesis --config-file "$configuration" run "$SLOTLEDGER_URL/openapi.json" \
-    --header "Authorization: Bearer $SLOTLEDGER_TOKEN"
+    --header "Authorization: Bearer $SLOTLEDGER_TOKEN" --header "Slotledger-Depot: 0"

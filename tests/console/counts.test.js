@@ -22,7 +22,7 @@ import { startFixture } from "./fixture.js";
 import { clearResults, fetchStock, fillSheet, reviewSheet, startCount, submitCount, submitSheet } from "./stocktake.js";
 
 /** @import { Page } from "playwright-core" */
-/** @import { Line } from "../../crates/node/console/types.js" */
+/** @import { EntryRequest, Line } from "../../crates/node/console/types.js" */
 
 const { cluster, browser, devices, describeOnDevices } = await startFixture();
 const { date: today } = await cluster.getNode(0).sendRequest("status");
@@ -90,6 +90,28 @@ describeOnDevices("counts", 3, ({ depot, node, openAs }) => {
     await submitDialog(page);
     await waitForText(await assertVerdict(page, "Count", "Recorded"), /Shortage: 300 kg rice/);
     assert.equal(await fetchStock(node, "rice"), 100_200);
+  });
+
+  it("shows a waybill's goods once after its confirmation is reversed and made again", async (test) => {
+    const goods = { item: "amoxicillin", quantity: 70, lot: "TWICE" };
+    await cluster.getNode(depot + 2).commitEntry({ kind: "receive", ...goods, expires_on: "2099-01-31" });
+    const waybill = await sendTruck(depot, [goods]);
+    const page = await openAs(test, "supervisor", "Stock");
+    await startCount(page);
+    await tickWaybill(page, waybill);
+    const row = page.getByRole("group", { name: /^Count of .*TWICE/ });
+    await waitForText(row, /Book: 70 dose/);
+    const { sequence } = await waitUntil(async () => {
+      /** @type {{entries: import("../../crates/node/console/types.js").Submission[]}} */
+      const { entries } = await node.sendRequest("entries?item=amoxicillin");
+      const isOwn = (/** @type {EntryRequest} */ entry) => `${entry.counterparty}-${entry.waybill}` === waybill;
+      return entries.find(({ entry, outcome }) => isOwn(entry) && outcome) ?? assert.fail("not committed");
+    });
+    await node.commitEntry({ kind: "reverse", target_sequence: Number(sequence) });
+    await waitForText(row, /Book: 0 dose/);
+    await tickWaybill(page, waybill);
+    await waitForText(row, /Book: 70 dose/);
+    await waitForText(page.getByText(`Waybill ${waybill} is confirmed`).first(), /confirmed: 70 dose [^,]*$/);
   });
 
   it("books one loss when counted goods are written off afterwards", async (test) => {

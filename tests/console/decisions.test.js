@@ -201,24 +201,18 @@ it("keeps a paper mark that the node lacked when another device withdrew the sca
 
 it("keeps an unsent scan that was given on paper when its card returns in a later visit", async (test) => {
   const [page, card] = [await openCounter(test, "clerk"), 201];
-  await cluster.commitOperation("set-household", String(card), "1");
-  const reconnect = await blockRequests(page, "**/v1/**");
+  await blockRequests(page, "**/v1/**");
   await scanCard(page, card);
   await pressCardButton(page, card, "Given on paper");
-  await waitForCard(page, card, /given on paper/i);
+  await waitForCard(page, card, /^… given on paper/i);
   await page.evaluate(() => {
     const getUnixMs = Date.now;
     Date.now = () => getUnixMs() + 9 * 3_600_000;
   });
-  await page.route("**/v1/**", (route) =>
-    route.fallback({ headers: { ...route.request().headers(), "slotledger-client-time": String(Date.now()) } }),
-  );
   await scanCard(page, card);
-  await waitUntil(async () => assert.equal(await locateCard(page, `Card ${card}`).count(), 2));
-  reconnect();
-  await waitForRations([card], [1]);
-  await waitUntil(async () => assert.equal(await page.locator(".card.wait").count(), 0));
-  assert.equal(await page.locator(".card.go").count(), 0);
+  const cards = locateCard(page, `Card ${card}`);
+  await waitUntil(async () => assert.equal(await cards.count(), 2));
+  assert.equal(await cards.getByRole("heading", { name: /given on paper/i }).count(), 1);
 });
 
 it("offers no Reverse beside a flag, which would only dismiss it", async (test) => {

@@ -99,6 +99,8 @@ describe("documents", { concurrency: 4 }, () => {
     const prediction = page.waitForRequest("**/v1/predictions*");
     await submitReceipt(page, "rice", "40");
     await prediction;
+    // A frozen tab claims no entry.
+    await page.evaluate(() => void (BroadcastChannel.prototype.postMessage = () => {}));
     const otherPage = await page.context().newPage();
     await otherPage.goto(page.url());
     await assertVerdict(otherPage, "Receive", "Recorded");
@@ -106,6 +108,20 @@ describe("documents", { concurrency: 4 }, () => {
     await waitUntil(async () => assert.deepEqual(await page.locator("dialog").allInnerTexts(), []));
     await assertVerdict(page, "Receive", "Recorded");
     assert.equal(await fetchStock(phone.node, "rice"), 100_040);
+  });
+
+  it("displays the warning of a form that is being checked while a second tab opens", async (test) => {
+    const page = await phone.openAs(test, "supervisor", "Stock");
+    const release = await holdRequests(page, "**/v1/predictions*");
+    await clickButton(locateRow(page, "Stock", "kerosene"), "Write off");
+    const dialog = await fillDialog(page, { Quantity: "900000", Reason: "damaged" });
+    await Promise.all([page.waitForRequest("**/v1/predictions*"), clickButton(dialog, "Submit")]);
+    const otherPage = await page.context().newPage();
+    await otherPage.goto(page.url());
+    await locateRow(otherPage, "Stock", "kerosene").waitFor();
+    release();
+    await waitForText(dialog.getByRole("alert"), /This will be refused/);
+    assert.deepEqual((await phone.node.sendRequest("entries?item=kerosene")).entries, []);
   });
 
   it("books a submitted form whose page is reloaded while it waits for the node", async (test) => {

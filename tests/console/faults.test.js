@@ -57,6 +57,17 @@ it("retries a lost request with the same id after a reload", async (test) => {
   assert.equal(await node.getUsedQuantity(11, "rice"), 5);
 });
 
+it("keeps the unsent entries of an open tab when the browser's data is cleared", async (test) => {
+  const page = await openCounter(test);
+  const unblock = await blockRequests(page, "**/v1/entries");
+  await Promise.all([page.waitForRequest("**/v1/entries"), scanCard(page, 97)]);
+  const session = await page.context().newCDPSession(page);
+  await session.send("Storage.clearDataForOrigin", { origin: new URL(node.url).origin, storageTypes: "all" });
+  unblock();
+  await assertVerdict(page, "Card 97", "Hand over");
+  assert.equal(await node.getUsedQuantity(97, "rice"), 5);
+});
+
 it("sends a later scan while the node answers 503 to an earlier one", async (test) => {
   const page = await openCounter(test);
   let isHeld = true;

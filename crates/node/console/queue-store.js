@@ -1,13 +1,17 @@
 /**
  * @file The queue's storage. It is IndexedDB because a transaction is atomic across tabs and, with strict durability,
  * on disk when it completes; `localStorage` guarantees neither. A reload aborts open transactions, so a new entry
- * is first written to a synchronous log in `localStorage`.
+ * is first written to a synchronous log in `localStorage`. If the browser's data is cleared, an open tab writes back
+ * the entries that it still needs.
  */
 
 /** @import { NewQueueEntry, QueueEntry } from "./types.js" */
 
 const SCHEMA_VERSION = 1;
 const STORE_NAME = "entries";
+/** A tab that does not claim its log records within this time has ended or is frozen. */
+const CLAIM_TIMEOUT_MS = 3000;
+const REOPEN_INTERVAL_MS = 200;
 
 /**
  * @template Result
@@ -21,26 +25,55 @@ function awaitRequest(request) {
   });
 }
 
-export class QueueStore {
+/** Dispatches `clear` when the browser has deleted the database. */
+export class QueueStore extends EventTarget {
   #database;
   #logPrefix;
   #logCount = 0;
+  /** @type {Set<string>} The ids of this tab's log records. */
+  #loggedIds = new Set();
+  /** Carries `null` to ask for the other tabs' `#loggedIds`, and each answer. */
+  #claimChannel;
+
+  /** @param {string} name */
+  constructor(name) {
+    super();
+    this.#database = this.#openDatabase(name);
+    this.#logPrefix = `${name}/log/`;
+    this.#claimChannel = new BroadcastChannel(this.#logPrefix);
+    this.#claimChannel.onmessage = ({ data }) => data ?? this.#claimChannel.postMessage([...this.#loggedIds]);
+  }
 
   /**
    * @param {string} name
-   * @returns {Promise<QueueStore>}
+   * @returns {Promise<IDBDatabase>}
    */
-  static async open(name) {
+  async #openDatabase(name) {
     const request = indexedDB.open(name, SCHEMA_VERSION);
     request.onupgradeneeded = () =>
       request.result.createObjectStore(STORE_NAME, { keyPath: "key", autoIncrement: true });
-    return new QueueStore(await awaitRequest(request));
+    const database = await awaitRequest(request);
+    database.onclose = () => {
+      this.#database = this.#reopenDatabase(name);
+      this.dispatchEvent(new Event("clear"));
+    };
+    return database;
   }
 
-  /** @param {IDBDatabase} database */
-  constructor(database) {
-    this.#database = database;
-    this.#logPrefix = `${database.name}/log/`;
+  /**
+   * The browser aborts each request until it has deleted the data.
+   * @param {string} name
+   * @returns {Promise<IDBDatabase>}
+   */
+  async #reopenDatabase(name) {
+    for (;;) {
+      await new Promise((resolve) => setTimeout(resolve, REOPEN_INTERVAL_MS));
+      try {
+        return await this.#openDatabase(name);
+      } catch (error) {
+        if (!(error instanceof DOMException && error.name === "AbortError")) throw error;
+      }
+    }
   }
 
   /**
@@ -52,15 +85,38 @@ export class QueueStore {
     // A replay overwrites the record, with another `nonce`, before it removes it.
     const record = JSON.stringify({ index: this.#logCount++, entry, nonce: Math.random() });
     localStorage.setItem(key, record);
+    this.#loggedIds.add(entry.id);
     return () => {
+      this.#loggedIds.delete(entry.id);
       const isUnchanged = localStorage.getItem(key) === record;
       localStorage.removeItem(key);
       return isUnchanged;
     };
   }
 
+  /**
+   * A running tab completes its own entries, and its form may still have a warning to display.
+   * @param {string} tabId This tab's. Its records are from before a reload.
+   * @returns {Promise<NewQueueEntry[]>} The logged entries that no other tab claims, in order.
+   */
+  async fetchAbandonedEntries(tabId) {
+    const unclaimedIds = new Set(this.#getLoggedEntries().map(({ id }) => id));
+    const listUnclaimed = () => this.#getLoggedEntries().filter(({ id }) => unclaimedIds.has(id));
+    await new Promise((resolve) => {
+      const resolveIfClaimed = () => listUnclaimed().every((entry) => entry.tabId === tabId) && resolve(undefined);
+      this.#claimChannel.addEventListener("message", (/** @type {MessageEvent<string[] | null>} */ { data }) => {
+        data?.forEach((id) => unclaimedIds.delete(id));
+        resolveIfClaimed();
+      });
+      this.#claimChannel.postMessage(null);
+      setTimeout(resolve, CLAIM_TIMEOUT_MS);
+      resolveIfClaimed();
+    });
+    return listUnclaimed();
+  }
+
   /** @returns {NewQueueEntry[]} The entries whose transactions may not have completed, in order. */
-  getLoggedEntries() {
+  #getLoggedEntries() {
     return Object.entries(localStorage)
       .filter(([key]) => key.startsWith(this.#logPrefix))
       .map(([, text]) => JSON.parse(text))
@@ -69,8 +125,8 @@ export class QueueStore {
   }
 
   /** @returns {Promise<QueueEntry[]>} The entries in insertion order. */
-  getEntries() {
-    return awaitRequest(this.#database.transaction(STORE_NAME).objectStore(STORE_NAME).getAll());
+  async getEntries() {
+    return awaitRequest((await this.#database).transaction(STORE_NAME).objectStore(STORE_NAME).getAll());
   }
 
   /**
@@ -80,7 +136,7 @@ export class QueueStore {
    * @returns {Promise<Result>}
    */
   async runTransaction(write) {
-    const transaction = this.#database.transaction(STORE_NAME, "readwrite", { durability: "strict" });
+    const transaction = (await this.#database).transaction(STORE_NAME, "readwrite", { durability: "strict" });
     const completion = new Promise((resolve, reject) => {
       transaction.oncomplete = resolve;
       transaction.onabort = () => reject(new Error(`This device cannot save the queue: ${transaction.error?.message}`));

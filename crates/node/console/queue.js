@@ -106,9 +106,9 @@ export class Queue extends EventTarget {
    */
   static async open(api, catalog, statusFeed) {
     const name = `slotledger/${api.chainId}/${api.session.depot}/queue`;
-    const store = await QueueStore.open(name);
+    const store = new QueueStore(name);
     const queue = new Queue(api.session.name, catalog, statusFeed, store, new BroadcastChannel(name));
-    for (const entry of store.getLoggedEntries()) await queue.#insertEntry(entry);
+    for (const entry of await store.fetchAbandonedEntries(getTabId())) await queue.#insertEntry(entry);
     await queue.#write((entries, objectStore) => {
       const oldEntries = entries.filter(
         (entry) => ["applied", "booked"].includes(entry.state) && Date.now() - entry.createdUnixMs > RETENTION_MS,
@@ -133,6 +133,20 @@ export class Queue extends EventTarget {
     this.#store = store;
     this.#otherTabs = otherTabs;
     otherTabs.onmessage = () => this.#reloadEntries();
+    store.addEventListener("clear", () => this.#restoreEntries());
+  }
+
+  /** Saves again what only this device may have. Another tab may have done so, or may have added entries. */
+  async #restoreEntries() {
+    const openEntries = this.entries.filter((entry) => !isFinal(entry) || isUnbookedHandover(entry));
+    await this.#write((entries, store) => {
+      for (const entry of openEntries.filter(({ id }) => !entries.some((other) => other.id === id))) {
+        /** @type {Partial<QueueEntry>} */
+        const newEntry = { ...entry };
+        delete newEntry.key;
+        store.add(newEntry);
+      }
+    });
   }
 
   /**

@@ -17,10 +17,10 @@ import { openDialog } from "../forms.js";
 import { createLedgerPage } from "../ledger-page.js";
 import { describeError } from "../polling.js";
 import { describeCutOff, renderPaperSheet } from "../stocktake/paper.js";
-import { fetchRecentEntries, renderRecentEntries } from "../stocktake/recent-entries.js";
+import { fetchRecentEntries, listReversedConfirmations, renderRecentEntries } from "../stocktake/recent-entries.js";
 import { reviewCounts } from "../stocktake/review.js";
 import { createRowInputs } from "../stocktake/rows.js";
-import { fetchSheet, getStorageKey, loadSheet, saveSheet } from "../stocktake/sheet.js";
+import { fetchSheet, getStorageKey, loadSheet, reverseTicks, saveSheet } from "../stocktake/sheet.js";
 import { renderWaybills } from "../stocktake/waybills.js";
 
 /** @import { EditSheet, Sheet } from "../stocktake/sheet.js" */
@@ -203,6 +203,8 @@ export function createStocktakePage(context) {
       saveSheet(api, sheet);
     }
     recentEntries = entries;
+    const reversedIds = listReversedConfirmations(sheet, entries);
+    if (reversedIds.length > 0) editSheet((stored) => reverseTicks(stored, reversedIds));
     updateTicks(sheet);
   }).element;
 }

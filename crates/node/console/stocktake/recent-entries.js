@@ -45,10 +45,22 @@ export async function fetchRecentEntries(api, { afterSequence, date, ticks }) {
       : Math.min(sequence ?? Infinity, acceptedSequence ?? Infinity) <= parseInt(`${afterSequence}`, 10);
   const filter = { without_card: true, with_predictions: true, allow_stale: true };
   const { submissions } = await api.searchSubmissions(filter, precedesCutOff);
+  const tickedIds = Object.values(ticks).flatMap((entries) => entries.map(({ id }) => id));
   /** @param {Submission} submission */
   const isListed = (submission) =>
-    getTickName(submission) in ticks || ["pending", "applied"].includes(getSubmissionState(submission));
+    tickedIds.includes(submission.id) || ["pending", "applied"].includes(getSubmissionState(submission));
   return submissions.filter((each) => each.id && !precedesCutOff(each) && isListed(each));
+}
+
+/**
+ * @param {Sheet} sheet
+ * @param {Submission[]} recentEntries
+ * @returns {string[]} The ids of the waybills' confirmations that have been reversed, and are still in the book.
+ */
+export function listReversedConfirmations({ ticks }, recentEntries) {
+  const reversedIds = recentEntries.filter((each) => getSubmissionState(each) === "reversed").map(({ id }) => id);
+  const confirmations = Object.entries(ticks).flatMap(([name, entries]) => (name.startsWith("Waybill") ? entries : []));
+  return confirmations.filter(({ id, isReversed }) => !isReversed && reversedIds.includes(id)).map(({ id }) => id);
 }
 
 /**

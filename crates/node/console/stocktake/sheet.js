@@ -14,7 +14,7 @@
  */
 
 /** @typedef {{item: string, quantity: number, lot?: string | null, expires_on?: string}} StockChange */
-/** @typedef {{id: string, lines: StockChange[]}} TickedEntry */
+/** @typedef {{id: string, lines: StockChange[], isReversed?: boolean}} TickedEntry */
 /** @typedef {(edit: (sheet: Sheet) => void) => void} EditSheet Stores an edit, and displays the sheet again. */
 
 /**
@@ -79,6 +79,17 @@ export function addTick(sheet, name, entries) {
 export function removeTick(sheet, name) {
   for (const line of sheet.ticks[name]?.flatMap(({ lines }) => lines) ?? []) addToBook(sheet, line, -line.quantity);
   delete sheet.ticks[name];
+}
+
+/**
+ * Takes the goods of the ticked entries with `ids` out of the book. The count still names those entries.
+ * @param {Sheet} sheet
+ * @param {string[]} ids
+ */
+export function reverseTicks(sheet, ids) {
+  const reverseEntry = (/** @type {TickedEntry} */ entry) =>
+    ids.includes(entry.id) ? { id: entry.id, lines: [], isReversed: true } : entry;
+  for (const [name, entries] of Object.entries(sheet.ticks)) addTick(sheet, name, entries.map(reverseEntry));
 }
 
 /**

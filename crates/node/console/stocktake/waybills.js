@@ -52,7 +52,7 @@ function confirmWaybill(context, sheet, waybill, editSheet) {
 export function listTickedWaybills(catalog, { ticks }) {
   return Object.entries(ticks).flatMap(([name, entries]) => {
     const goods = entries.flatMap(({ lines }) => lines).map((line) => describeLine(catalog, line));
-    return name.startsWith("Waybill")
+    return name.startsWith("Waybill") && entries.some(({ isReversed }) => !isReversed)
       ? { name, text: `${name} is confirmed: ${goods.join(", ") || "nothing kept"}` }
       : [];
   });

@@ -110,7 +110,8 @@ impl WaitParameters {
 ///
 /// The same `id` with the same content returns the first result, to every role.
 #[utoipa::path(post, path = "/v1/entries", params(WaitParameters, SeriesParameters,
-    ("Slotledger-Depot" = Option<u16>, Header, description = "The depot of the first try, for an `id` without `@N-`"),
+    ("Slotledger-Depot" = Option<u16>, Header, nullable = false, maximum = 65535,
+        description = "The depot of the first try, for an `id` without `@N-`"),
 ), request_body = inline(SubmitRequest), responses(
     (status = 200, description = "The entry is committed, or its status is unknown", body = EntryReply),
     (status = 202, description = "The entry is on this node's disk", body = EntryReply),

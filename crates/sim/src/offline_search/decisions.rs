@@ -295,3 +295,15 @@ fn scan_that_was_given_on_paper_is_booked_although_its_household_has_moved() {
     let stock = world.get_ledger().get_stock(0, 0);
     assert_eq!(stock, OPENING_STOCK - 10, "known bug: a rejected scan does not book its paper handover");
 }
+
+#[test]
+#[should_panic(expected = "known bug: a count without a sheet is asked about a pending scan")]
+fn count_without_a_sheet_needs_no_answer_about_a_pending_scan() {
+    let mut world = World::create_running(0);
+    world.submit_request(0, create_issue(0, 10)).unwrap();
+    let count = json!({"kind": "count", "item": "rice", "quantity": 70, "has_unbooked_documents": false});
+    match world.submit_request(0, count) {
+        Err(Refusal::Question(_)) => panic!("known bug: a count without a sheet is asked about a pending scan"),
+        result => _ = result.unwrap(),
+    }
+}
