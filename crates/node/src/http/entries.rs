@@ -108,11 +108,9 @@ impl WaitParameters {
 
 /// Submit an entry
 ///
-/// The same `id` with the same content returns the first result, to every role.
-#[utoipa::path(post, path = "/v1/entries", params(WaitParameters, SeriesParameters,
-    ("Slotledger-Depot" = Option<u16>, Header, nullable = false, maximum = 65535,
-        description = "The depot of the first try, for an `id` without `@N-`"),
-), request_body = inline(SubmitRequest), responses(
+/// The same `id` with the same content returns the first result, to every role. A new `id` without the prefix `@N-` needs
+/// the header `Slotledger-Depot: N`, where N is the depot of its first try.
+#[utoipa::path(post, path = "/v1/entries", params(WaitParameters, SeriesParameters), request_body = inline(SubmitRequest), responses(
     (status = 200, description = "The entry is committed, or its status is unknown", body = EntryReply),
     (status = 202, description = "The entry is on this node's disk", body = EntryReply),
     (status = 403, description = "The token's role may not submit this kind"),
