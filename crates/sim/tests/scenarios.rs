@@ -289,9 +289,11 @@ fn every_entry_commits_beside_two_side_valleys() {
 #[test]
 #[should_panic(expected = "known bug: false neighbor lists on a ridge start a backlog")]
 fn every_entry_commits_under_false_neighbor_lists_on_a_ridge() {
-    let failures = list_failures("ridge", |scenario| set_strategy(scenario, Strategy::FalseNeighbors), SEED);
-    assert_only_backlog(&failures, SEED);
-    assert_eq!(failures.first(), None, "known bug: false neighbor lists on a ridge start a backlog");
+    for seed in 1..=16 {
+        let failures = list_failures("ridge", |scenario| set_strategy(scenario, Strategy::FalseNeighbors), seed);
+        assert_only_backlog(&failures, seed);
+        assert_eq!(failures.first(), None, "known bug: false neighbor lists on a ridge start a backlog: seed {seed}");
+    }
 }
 
 /// Without the relays' ratings of rule D5, the liars get most of the relayed windows.
