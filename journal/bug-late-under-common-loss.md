@@ -55,7 +55,7 @@ Shares in proportion to the backlog were not built: the share was already down t
 
 ## Returning depots end an honest term
 
-With radio format 5, seed 6 of `entries_meet_the_deadline_under_common_loss_with_49_nodes_down` takes 45.9 s, so that test is an expected failure again.
+With radio format 5, seed 6 of `entries_meet_the_deadline_under_common_loss_with_49_nodes_down` takes 45.9 s, and the test became an expected failure again.
 On its first 30 seeds, the code before that format (4196366f) and after it each miss once, by 3.5 and 0.9 s. But the mean p99 of the first twelve has risen from 27.1 to 29.1 s, and no single change was found to cause that.
 
 In seed 6, four depots restart at 180 s with pending entries, and have caught up at 209 s. Their entries' wait includes those 29 s, so they complain at 214 s, before any leader could have granted them.
@@ -63,3 +63,6 @@ The election is contested, two candidates start, and 61 nodes refuse the proposa
 
 **Fix.** A node's wait, for a complaint and for suspecting a coordinator, starts with its first report without a lag after a boot, a pause or 13 s without a frame (rule C2).
 Later lags do not restart it, since a hostile leader can cause those. `wait_for_a_complaint_starts_when_a_paused_depot_is_current_again` shows it. A hostile leader can neglect a returning depot for one timeout, as it can any other.
+
+**Still open.** With that fix and the other changes of this release, seed 1 takes 46.6 s, so the test remains an expected failure. One returning depot accepts 124 entries at once. An amendment and a change of leader follow,
+and then two rounds of three passes each lack a chunk of its batch. Nothing was tried against that.
