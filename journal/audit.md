@@ -214,3 +214,8 @@ The guaranteed rate, the recovery from the kill of all and the completion of eve
 
 The runs took 491 and 550 s with their setup. The run with losses of power was not repeated on this build, whose `node.offline` also records the height at each change of its state.
 Under `any_depot`, the report of exceptions listed exactly the model's four overdraws in one run of 28 nodes on `b8c59e74`; that comparison is no check of the audit.
+
+## The full run of release 0.5.0
+
+The question: on 150 real processes under the audit's faults, is anything confirmed lost or applied twice, and are the promises of time kept?
+The developers' host runs the tests meanwhile and would delay frames, so this takes one idle machine with 32 cores.
