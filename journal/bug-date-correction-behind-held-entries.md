@@ -19,7 +19,21 @@ it resolves by its content, since the ledger applies no message of officers twic
 | Let every operation overtake | `move-stock` has movements, which a count would have to order. A change of the date fits in one fragment. |
 | Let the depots' reports move the date back, or by over 92 days | A fault that is common to the clocks would then move the date without any officer. |
 
-**What remains.** A ledger under rule version 4 needs the former steps, which `docs/dates.md` keeps. The ledger remembers a depot's last 32 generated entries, so more
+**What remains.** The ledger remembers a depot's last 32 generated entries, so more
 failed corrections than that at one depot would shift its pending counts.
 
 **Tests.** `date_is_corrected_while_every_depot_holds_an_entry`, and `only_a_change_of_the_date_overtakes_and_the_ledger_records_the_shift_whatever_its_outcome`.
+
+## Held entries kept rule version 5 from starting
+
+**Found by** a model acting as tester, on four processes. Officers mistyped the date under release 0.4.0, which left 35 to 38 held entries at each depot, and all depots then upgraded.
+The ledger stayed under rule version 4, where no depot can send the correction.
+
+**Cause.** A node announced its rule version only while nothing was held.
+
+**Fix.** A hold that has no date report carries the announcement instead. Rule version 4 already counts an announcement as a generated entry, so it shifts no pending count or withdrawal, and no released rule changes.
+Rule version 5 then starts, and `set-date` overtakes. Letting `set-date` itself overtake under the old rules was rejected, since they count it as an ordinary entry.
+
+**What remains.** The ledger does not record a rejected announcement. So a depot whose pending proposals leave no room for one sends none while it holds entries.
+
+**Test.** `change_of_the_date_overtakes_held_entries_under_rule_version_4`.

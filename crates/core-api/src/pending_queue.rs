@@ -45,7 +45,7 @@ impl PendingEntry {
 pub struct Hold {
     /// The first entry that must wait. All later ones wait behind it.
     pub first_ticket: Option<SubmissionNumber>,
-    /// The depot's due date report, which overtakes the queue.
+    /// The depot's due date report, or else its due announcement of a rule version. It overtakes the queue.
     pub date_report: Option<EncodedEntry>,
     /// The final entry of each such withdrawal, and the cancellation of each withdrawn scan that must not execute.
     pub withdrawals: Vec<(SubmissionNumber, EncodedEntry)>,
@@ -257,8 +257,12 @@ impl PendingQueue {
 
     /// Returns whether the committed `entry` is the report of a hold, or one that it has replaced.
     fn is_date_report(&self, entry: &EncodedEntry) -> bool {
+        let may_overtake = |entry: Entry| match entry {
+            Entry::Admin(fragment) => fragment.get_announced_rule_version().is_some(),
+            entry => entry.is_date_report(),
+        };
         self.date_report.is_some()
-            && entry.decode().is_date_report()
+            && may_overtake(entry.decode())
             && self.entries.front().is_none_or(|head| head.entry != *entry)
     }
 

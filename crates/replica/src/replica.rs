@@ -3,7 +3,7 @@
 use slotledger_core_api::{PeerProblem, State, Status, SubmissionNumber, SubmitError};
 use slotledger_crypto::NodeIndex;
 use slotledger_http_api::DateJump;
-use slotledger_ledger::{Catalog, EncodedEntry, ItemHistory, Ledger, RuleAnnouncer};
+use slotledger_ledger::{Catalog, EncodedEntry, ItemHistory, Ledger, Outcome, RuleAnnouncer};
 
 use crate::calendar::{Calendar, HostClock, LedgerState, PendingEntry, Review};
 use crate::lag::LagMonitor;
@@ -175,6 +175,12 @@ impl Replica {
         let (ledger, now_us) = (&*view.ledger, clock.monotonic_us);
         let (mut review, report) = self.calendar.review_ledger(ledger, state, view.depot, &pending_entries, clock);
         self.log_state(view, status);
+        // The held entries may wait for a `set-date`, which overtakes them only from rule version 5 on.
+        if let Some(hold) = review.hold.as_mut().filter(|it| it.date_report.is_none() && state != LedgerState::Stale) {
+            // The ledger would not record that a rejected announcement has shifted the pending entries.
+            let is_applied = |entry: &EncodedEntry| ledger.predict_outcome(view.depot, entry) == Outcome::Applied;
+            hold.date_report = self.announcer.poll_entry(ledger, view.depot, now_us).filter(is_applied);
+        }
         if review.hold.is_none()
             && state != LedgerState::Stale
             && let Some(entry) = report

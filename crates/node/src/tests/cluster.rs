@@ -40,18 +40,24 @@ pub fn start_medium() -> MediumServer {
 
 impl Cluster {
     pub fn start(start_date: Date) -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let medium = start_medium();
         let genesis =
             Genesis::from_parameters(GenesisParameters { start_date, ..create_parameters(NODE_COUNT) }).unwrap();
+        Self::start_with_genesis(&genesis, |_| ())
+    }
+
+    /// Calls `prepare_disk` with each node's configuration before its first start.
+    pub fn start_with_genesis(genesis: &Genesis, prepare_disk: impl Fn(&Config)) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let medium = start_medium();
         let configs = Vec::from_iter((0..NODE_COUNT).map(|index| {
             let node_directory = directory.path().join(index.to_string());
-            let config = create_config(&node_directory, &genesis, index, medium.local_address());
+            let config = create_config(&node_directory, genesis, index, medium.local_address());
             let public_key = create_key(index).public_key();
             create_vote_record(&config.secret_key_file, &public_key).unwrap();
             record_join(&config, &public_key, genesis.chain_id()).unwrap();
             Config { commit_log_file: Some(node_directory.join("commits.csv")), ..config }
         }));
+        configs.iter().for_each(prepare_disk);
         let nodes = Vec::from_iter(configs.iter().map(RunningNode::start));
         nodes.iter().for_each(RunningNode::wait_until_ready);
         Self { nodes, configs, medium, directory }

@@ -3,7 +3,10 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use slotledger_ledger::{Date, Genesis, GenesisParameters, Ledger, Operation, Update, UtcOffset};
+use slotledger_ledger::{
+    Date, EntryRequest, Genesis, GenesisParameters, Ledger, Operation, RULE_VERSION, Update, UtcOffset,
+};
+use slotledger_replica::WriteBatch;
 
 use super::cluster::{Cluster, get_today, start_medium};
 use super::concurrency::post_entry;
@@ -11,7 +14,9 @@ use super::fixture::{
     AUDITOR, CLERK, Depot, NODE_COUNT, Reply, RunningNode, SUPERVISOR, create_config, create_issue, create_parameters,
     sign_operation_with_nonce, wait_until,
 };
+use super::restore::create_pending_submission;
 use crate::Config;
+use crate::storage::Storage;
 use crate::unix_time::get_unix_time;
 
 const JUMP_DAYS: u16 = 40;
@@ -148,14 +153,31 @@ fn only_a_change_of_the_date_overtakes_and_the_ledger_records_the_shift_whatever
     }
 }
 
+/// The nodes start as at a takeover after a long outage: under the previous rules, and each with a pending entry.
 #[test]
-#[should_panic(expected = "known bug: set-date waits behind held entries under rule version 4")]
 fn change_of_the_date_overtakes_held_entries_under_rule_version_4() {
-    let parameters = GenesisParameters { rule_version: 4, ..create_parameters(NODE_COUNT) };
-    let ledger = Ledger::new(&Genesis::from_parameters(parameters).unwrap());
-    let requests = sign_operation_with_nonce(&ledger, 0, Operation::SetDate(ledger.date().add_days(100)));
-    let entry = ledger.create_overtaking_entry(&requests[0].resolve(ledger.catalog()).unwrap());
-    assert!(entry.is_some(), "known bug: set-date waits behind held entries under rule version 4");
+    let (true_date, start_date) = (get_today(), get_today().subtract_days(100));
+    let parameters = GenesisParameters { rule_version: 4, start_date, ..create_parameters(NODE_COUNT) };
+    let genesis = Genesis::from_parameters(parameters).unwrap();
+    let ledger = Ledger::new(&genesis);
+    let cluster = Cluster::start_with_genesis(&genesis, |config| {
+        let request: EntryRequest = serde_json::from_value(create_ration(17 + u64::from(config.index), 1)).unwrap();
+        let submission = create_pending_submission(1, "ration", &request.resolve(ledger.catalog()).unwrap());
+        let batch = WriteBatch { submissions: vec![submission], ..WriteBatch::default() };
+        Storage::open(&config.data_dir, &genesis, config.index).unwrap().writer.write_batch(&batch).unwrap();
+    });
+    let node = &cluster.nodes[1];
+    wait_until(|| node.send_get("/v1/admin?allow_stale=true").json["rule_version"] == RULE_VERSION);
+    assert!(cluster.nodes.iter().all(|node| node.send_get("/v1/entries/ration").json["status"] == "pending"));
+
+    let [request] = &sign_operation_with_nonce(&ledger, 0, Operation::SetDate(true_date))[..] else { panic!() };
+    let reply = post_entry(node, "set-date", json!(request), 180).json;
+    assert_eq!(reply["outcome"], "applied", "{reply}");
+    for node in &cluster.nodes {
+        let reply = node.send_get("/v1/entries/ration?wait_s=180").json;
+        let is_under_true_date = reply["date"].as_str().is_some_and(|date| date.parse::<Date>().unwrap() >= true_date);
+        assert!(reply["outcome"] == "applied" && is_under_true_date, "{reply}");
+    }
 }
 
 #[test]
