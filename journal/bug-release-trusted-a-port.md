@@ -19,7 +19,7 @@ trusted genesis from the same disk, and a running node.
 **Tests.** `state_that_the_committee_did_not_sign_is_refused`, `state_of_each_earlier_release_is_read_without_a_migration`,
 `check_refuses_a_key_directory_that_the_owner_of_the_key_cannot_write`, and those of `tests/release.rs`. The package's rule and the udev rules have run on no real host.
 
-**Cost.** `release verify` needs a node's files, so it runs only at a depot. A node that has missed a change of officers still accepts the former ones.
+**Cost.** `release verify` needs a node's files, so it runs only at a depot. A node that has missed a change of officers still accepts the former ones [for up to a day](bug-outdated-release-accepted.md).
 
 **The first release.** A host without an accepted release had no record of its chain, so a node's user who replaced the genesis and the data chose the officers. The unit now runs `release record-chain` as root before each start.
 It writes the chain id once, before the node's user has run anything, and reads none of that user's files afterwards. The owner of the genesis file would prove nothing, since `node.toml` can name any file.

@@ -112,11 +112,15 @@ impl Valley {
 
     /// Creates the release directory `name`, which takes over in an hour, and returns its fingerprint.
     fn create_release(&self, name: &str, version: &str, genesis_path: &Path) -> String {
+        self.create_delayed_release(name, version, genesis_path, HOUR)
+    }
+
+    fn create_delayed_release(&self, name: &str, version: &str, genesis_path: &Path, delay: Duration) -> String {
         let executable_path = self.get_path(&format!("{name}/slotledger-{ARCH}"));
         if !executable_path.exists() {
             write_executable(&executable_path, version);
         }
-        let (time, genesis) = ((read_clock() + HOUR).to_rfc3339(), genesis_path.to_str().unwrap());
+        let (time, genesis) = ((read_clock() + delay).to_rfc3339(), genesis_path.to_str().unwrap());
         let arguments =
             ["create", name, "--genesis", genesis, "--takeover-time", &time, "--release-version", version, "--json"];
         let report: Value = serde_json::from_str(&expect_success(self.run_release(0, &arguments))).unwrap();
@@ -128,10 +132,24 @@ impl Valley {
     }
 
     fn create_signed_release(&self, name: &str, version: &str) {
-        let fingerprint = self.create_release(name, version, &self.cluster.manifest().genesis);
+        self.create_signed_delayed_release(name, version, HOUR);
+    }
+
+    /// Returns the fingerprint.
+    fn create_signed_delayed_release(&self, name: &str, version: &str, delay: Duration) -> String {
+        let fingerprint = self.create_delayed_release(name, version, &self.cluster.manifest().genesis, delay);
         for key_path in &self.cluster.manifest().officer_keys[..2] {
             expect_success(self.sign_release(name, &fingerprint, key_path));
         }
+        fingerprint
+    }
+
+    /// Runs `release install` with `options` as it would run after `delay`.
+    fn install_release_later(&self, index: NodeIndex, name: &str, delay: Duration, options: &[&str]) -> Output {
+        let mut command = self.create_command(index, PROGRAM);
+        command.env("LD_PRELOAD", self.get_clock_library(delay));
+        command.args(["release", "install", name, "--current-time", &format_minute(read_clock() + delay)]);
+        command.args(options).output().unwrap()
     }
 
     fn create_install_command(&self, index: NodeIndex, name: &str) -> Command {
@@ -360,6 +378,37 @@ fn host_that_has_not_seen_the_later_release_file_refuses_the_earlier_one() {
     ["withdrawn", "later"].into_iter().for_each(|name| valley.create_signed_release(name, "99.0.0"));
     expect_success(valley.install_release(0, "later"));
     assert!(!valley.install_release(1, "withdrawn").status.success(), "known bug: a host accepts a withdrawn release");
+}
+
+#[test]
+fn node_that_has_been_cut_off_for_days_accepts_only_the_fingerprint_of_the_organizer() {
+    let mut valley = Valley::start();
+    valley.cluster.kill_node(3).unwrap();
+    replace_officers(&valley);
+    let former_fingerprint = valley.create_signed_delayed_release("former", "99.0.0", 100 * HOUR);
+    let fingerprint = valley.create_signed_delayed_release("current", "99.0.1", 100 * HOUR);
+    let install_release = |name, options: &[&str]| valley.install_release_later(3, name, 48 * HOUR, options);
+    for (options, cause) in
+        [(&[][..], "may have missed a change of officers"), (&["--fingerprint", &fingerprint], "not the organizer's")]
+    {
+        let output = install_release("former", options);
+        assert!(!format!("{output:?}").contains(&former_fingerprint), "{output:?}");
+        expect_failure(output, cause);
+        assert!(!valley.get_host_path(3, STAGED_PATH).exists());
+    }
+    expect_success(install_release("current", &["--fingerprint", &fingerprint]));
+}
+
+#[test]
+fn release_whose_takeover_time_has_passed_needs_the_fingerprint_of_the_organizer() {
+    let valley = Valley::start();
+    let [_, fingerprint] =
+        ["withdrawn", "later"].map(|name| valley.create_signed_delayed_release(name, "99.0.0", HOUR));
+    let install_release = |name, options: &[&str]| valley.install_release_later(1, name, 2 * HOUR, options);
+    expect_failure(install_release("withdrawn", &[]), "would switch at once");
+    expect_failure(install_release("withdrawn", &["--fingerprint", &fingerprint]), "not the organizer's");
+    assert!(!valley.get_host_path(1, STAGED_PATH).exists());
+    expect_success(install_release("later", &["--fingerprint", &fingerprint]));
 }
 
 #[test]

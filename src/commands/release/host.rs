@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use slotledger_node::Config;
 use slotledger_release::{
-    Host, HostState, Release, SERVICE_NAME, TAKEOVER_SERVICE_NAME, Version, check_clock, read_clock,
+    Host, HostState, Release, SERVICE_NAME, TAKEOVER_SERVICE_NAME, Time, Version, check_clock, read_clock,
 };
 
 use super::Report;
@@ -16,6 +16,8 @@ use super::verify::{self, SignedRelease};
 
 /// The clock is polled, since it may be set during the wait.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long before or after midnight a running ledger may change its date.
+const DATE_TOLERANCE: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 pub struct HostArguments {
@@ -31,6 +33,10 @@ pub struct InstallArguments {
     /// This host's clock must agree
     #[arg(long, value_name = "TIME")]
     current_time: String,
+    /// The release's fingerprint, which the organizer gives by voice. It is required after the takeover time, and if the
+    /// node's ledger does not have today's date
+    #[arg(long, value_name = "FINGERPRINT")]
+    fingerprint: Option<String>,
     #[command(flatten)]
     host: HostArguments,
     #[command(flatten)]
@@ -53,8 +59,8 @@ impl HostArguments {
 }
 
 pub fn install_release(arguments: &InstallArguments) -> anyhow::Result<Report> {
-    let SignedRelease { release, signer_summary, config } = arguments.source.read_signed_release()?;
-    let (host, manifest) = (arguments.host.open_host(), release.manifest());
+    let signed_release = arguments.source.read_signed_release()?;
+    let (host, manifest) = (arguments.host.open_host(), signed_release.release.manifest().clone());
     let version = &manifest.version;
     if let Some(path) = host.find_installed_executable() {
         let installed_version = read_version(&path)?;
@@ -72,6 +78,8 @@ pub fn install_release(arguments: &InstallArguments) -> anyhow::Result<Report> {
         "the release file was created at {}, which is in the future; correct the organizer's clock and create it again",
         manifest.created_at
     );
+    check_fingerprint(&signed_release, clock, arguments.fingerprint.as_deref())?;
+    let SignedRelease { release, signer_summary, config, .. } = signed_release;
     host.stage_release(
         &release,
         &arguments.source.directory,
@@ -82,6 +90,33 @@ pub fn install_release(arguments: &InstallArguments) -> anyhow::Result<Report> {
     run_systemctl(&["restart", TAKEOVER_SERVICE_NAME])?;
     let report = report_staged_release(release);
     Ok(Report { explanation: format!("{signer_summary}\n{}", report.explanation), ..report })
+}
+
+/// Requires `fingerprint` if the release's signers may be former officers, or if its file has expired. No error names the
+/// file's own fingerprint, which the technician could copy.
+fn check_fingerprint(signed_release: &SignedRelease, clock: Time, fingerprint: Option<&str>) -> anyhow::Result<()> {
+    const REMEDY: &str =
+        "ask the organizer by voice for the fingerprint of the current release, and pass --fingerprint";
+    let SignedRelease { release, ledger_date, utc_offset, .. } = signed_release;
+    if let Some(fingerprint) = fingerprint {
+        ensure!(
+            release.compute_fingerprint().is_equal_to(fingerprint),
+            "the release file does not have the fingerprint {fingerprint}, so it is not the organizer's current one"
+        );
+        return Ok(());
+    }
+    let takeover_time = release.manifest().takeover_time;
+    ensure!(
+        clock < takeover_time,
+        "the takeover time {takeover_time} has passed, so this host would switch at once, also to a withdrawn release; {REMEDY}"
+    );
+    let get_date = |time: Time| utc_offset.get_date(time.timestamp_millis().max(0) as u64);
+    ensure!(
+        (get_date(clock - DATE_TOLERANCE)..=get_date(clock + DATE_TOLERANCE)).contains(ledger_date),
+        "the node's ledger has the date {ledger_date}, but today is {}, so it may have missed a change of officers; {REMEDY}",
+        get_date(clock)
+    );
+    Ok(())
 }
 
 pub fn record_chain(arguments: &RecordChainArguments) -> anyhow::Result<()> {

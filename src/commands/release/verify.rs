@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use slotledger_ledger::{Date, UtcOffset};
 use slotledger_node::{Config, read_certified_state};
 use slotledger_release::{Release, verify_signatures};
 
@@ -33,6 +34,9 @@ pub struct SignedRelease {
     /// How many officers have signed, and how recent the node's list of them is.
     pub signer_summary: String,
     pub config: Config,
+    /// The ledger's date in the state that has that list.
+    pub ledger_date: Date,
+    pub utc_offset: UtcOffset,
 }
 
 impl Arguments {
@@ -58,7 +62,13 @@ impl Arguments {
         let signer_count = verify_signatures(&release, &self.directory, &ledger.get_admin_view().officers)?;
         let signer_summary =
             format!("{signer_count} officers have signed the release, by the node's list at height {height} ({date})");
-        Ok(SignedRelease { release, signer_summary, config })
+        Ok(SignedRelease {
+            release,
+            signer_summary,
+            config,
+            ledger_date: date,
+            utc_offset: ledger.catalog().utc_offset,
+        })
     }
 }
 
