@@ -18,4 +18,6 @@ if the log has the same salt and other bytes. A committed frame never changes un
 
 **Test.** `confirmed_entry_survives_a_power_cut_and_damage_to_the_last_transaction`.
 
-**Cost.** No further sync. Each group of new entries writes its frames twice, which is about 10 to 15 kB by calculation. The time was not measured.
+**Cost.** No further sync. Each group of new entries writes its frames twice, which raised a node's writes from 27 to 45 kB for each entry, blocks and votes included.
+The median time to accept an entry through HTTP was 10.1 ms before and 9.9 ms after. Five kinds of read took 0.65 to 2.4 ms before and 0.67 to 2.9 ms after, which includes the [second lookups](bug-hidden-rows.md) and other changes.
+That is one run of 500 entries, one at a time, with alternating requests to two clusters of four on a loaded host, in the profile `sweep`. No SD card was measured.
