@@ -10,7 +10,8 @@ use std::time::SystemTime;
 use std::{fs, thread};
 
 use fixture::{
-    BackgroundProcess, PROGRAM, create_command, expect_failure, expect_success, wait_until, wait_until_ready,
+    BackgroundProcess, PROGRAM, create_command, expect_failure, expect_success, reserve_medium_address, wait_until,
+    wait_until_ready,
 };
 use serde_json::Value;
 use slotledger_ceremony::files::read_json;
@@ -55,7 +56,7 @@ fn separately_configured_nodes_serve_submit_balance_and_status() {
     let temporary_directory = generate_keys();
     let directory = temporary_directory.path();
     let genesis_result = run_json_command(directory, &format_create_command("depot-3/node.pub"));
-    let medium_address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let medium_address = reserve_medium_address();
     fs::write(directory.join("medium.toml"), format!("listen_address = '{medium_address}'\nnode_count = 4\n")).unwrap();
     let start_process = |command, config_file: &str| {
         BackgroundProcess::start(create_command(directory).args([command, "--config", config_file]))

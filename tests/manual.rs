@@ -7,13 +7,13 @@ mod fixture;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-use fixture::{PROGRAM, get_stock, wait_until, wait_until_ready};
+use fixture::{PROGRAM, get_stock, reserve_medium_address, wait_until, wait_until_ready};
 use rustix::process::{Pid, Signal, kill_process_group, test_kill_process_group};
 use serde_json::{Value, json};
 use slotledger_client::Client;
@@ -30,6 +30,7 @@ const ADMINISTRATION: &str = include_str!("../docs/administration.md");
 const DEPOTS: [&str; 4] = ["hilltop", "lakeside", "mill-road", "riverside"];
 const OFFICERS: [&str; 2] = ["amina", "bao"];
 const NEW_MACHINE: &str = "spare";
+const LOG_TAIL_LINE_COUNT: usize = 20;
 /// In g, after the first distribution day.
 const RICE_STOCK: u64 = 40 * 25_000 - 12_500 - 2 * 25_000 - 6000;
 
@@ -77,7 +78,7 @@ impl Deployment {
         blocks.extend(list_blocks(INSTALLATION, "sh").into_iter().filter(|block| block.contains("useradd")));
         Self {
             directory,
-            medium_address: UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap(),
+            medium_address: reserve_medium_address(),
             listen_addresses: find_free_addresses(DEPOTS.len() + 1).unwrap(),
             unused_blocks: BTreeSet::from_iter(tested_pages.iter().flat_map(|page| list_blocks(page, "sh"))).into(),
             blocks,
@@ -214,6 +215,14 @@ impl Drop for Deployment {
     fn drop(&mut self) {
         for group in self.process_groups.take() {
             let _ = kill_process_group(group, Signal::KILL);
+        }
+        // No script shows why a background process has exited.
+        for machine in DEPOTS.iter().chain([&NEW_MACHINE]).filter(|_| std::thread::panicking()) {
+            for name in ["medium.log", "service.log"] {
+                let log = fs::read_to_string(self.get_path(machine).join(name)).unwrap_or_default();
+                let skipped_count = log.lines().count().saturating_sub(LOG_TAIL_LINE_COUNT);
+                log.lines().skip(skipped_count).for_each(|line| eprintln!("{machine}/{name}: {line}"));
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Four depots that are deployed with the commands of `docs/deployment.md`.
 
 use std::fs;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Output;
 use std::sync::Mutex;
@@ -11,7 +11,7 @@ use slotledger_client::Client;
 use slotledger_cluster::find_free_addresses;
 use tempfile::TempDir;
 
-use crate::fixture::{BackgroundProcess, create_command, expect_success, wait_until};
+use crate::fixture::{BackgroundProcess, create_command, expect_success, reserve_medium_address, wait_until};
 
 pub const DEPOT_COUNT: usize = 4;
 pub const CLERK: &str = "Amina";
@@ -49,7 +49,7 @@ impl Deployment {
             "genesis create --catalog catalog.toml --register {file_name} --ignore-other-columns --officers officer.pub --threshold 1 \
              --start-date {start_date} --output . --depots 0/node.pub 1/node.pub 2/node.pub 3/node.pub"
         ));
-        let medium_address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let medium_address = reserve_medium_address();
         deployment
             .write_file("medium.toml", format!("listen_address = '{medium_address}'\nnode_count = {DEPOT_COUNT}\n"));
         let medium = deployment.start_process("medium --config medium.toml");
