@@ -20,7 +20,7 @@ pub struct Roster {
     is_suspended: bool,
     /// The coordinators that have had a lease, the latest first. Nodes would disagree on trials, which few may have heard.
     last_leaders: Vec<NodeIndex>,
-    /// The coordinator of the latest lease or trial.
+    /// The coordinator of the latest lease, or of a trial since any node's latest lease.
     last_candidate: Option<NodeIndex>,
     /// The node that the current leader has named to succeed it, if that is a coordinator.
     successor: Option<NodeIndex>,
@@ -57,6 +57,9 @@ impl Roster {
                 self.last_leaders.retain(|&node| node != tenure.leader);
                 self.last_leaders.insert(0, tenure.leader);
             }
+        } else if is_certified {
+            // Coordinators that have heard different trials before this term would take the same turn after it.
+            self.last_candidate = self.last_leaders.first().copied();
         }
     }
 

@@ -326,6 +326,18 @@ fn nodes_agree_on_the_turns_after_a_lease_although_only_some_have_heard_the_tria
 }
 
 #[test]
+fn nodes_agree_on_the_turns_after_an_elected_term_although_only_some_have_heard_a_trial_before_it() {
+    let list_delays = |has_heard_trial: bool| {
+        let mut leadership = create_coordinated_follower(1);
+        assert!(!has_heard_trial || offer_claim(&mut leadership, 1, 8, 402));
+        let lease = Lease { term: 8, leader: 6, start: 440, end: 600, ..LEASE };
+        assert!(leadership.adopt_lease(lease, GridTime::of_slot(470)));
+        [1, 2, 4, 3, 0].map(|node| leadership.find_reserved_delay(node))
+    };
+    assert_eq!([true, false].map(list_delays), [[0, 36, 48, 60, 72].map(Some); 2]);
+}
+
+#[test]
 fn coordinator_does_not_regain_the_channel_through_the_trial_of_its_accomplice() {
     let mut leadership = create_coordinated_follower(4);
     assert!(offer_claim(&mut leadership, 4, 8, 402));
