@@ -40,6 +40,13 @@ A run in which no batch has over 8 coded bytes per entry gets the same grants as
 
 Hostile depots with large entries can take half of a full block instead of a third, by calculation. On seed 930002, 20 depots with large entries beside 1,300 entries/s had no refusal, and no entry of any depot waited over 30 s.
 
+A model acting as tester then wrote two strategies against F5:
+
+- `large_spam` fills its grants with large entries, and requests just less than a spammer. At 31 nodes and 600 entries/s, ten such depots left 170 and 189 entries/s on two seeds, and accepted entries waited for up to 69 and 44 s.
+  With a factor of 1, the figures are 193 and 210 entries/s, and 48 and 31 s. So F5 worsens an attack that already made entries late. `accepted_entries_meet_the_deadline_beside_large_spam_on_a_full_channel` is the expected failure.
+- `dilute_weight` sends 56 bytes of large entries a round. With f such depots and a few honest ones, the factor is 1, and the honest ones are refused as before F5.
+  `ordinary_entries_are_accepted_beside_an_overload_and_hostile_depots_with_large_entries` is the expected failure.
+
 ## Tests
 
 `crates/sim/tests/guaranteed_rate.rs`, and `on_a_full_channel_the_guaranteed_rate_has_a_limit_in_bytes_that_depots_with_large_entries_share`.

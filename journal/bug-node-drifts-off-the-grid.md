@@ -10,6 +10,6 @@ A remote node with a recent certificate considers no other grid, because that ma
 
 **Fix.** A remote node without any source also considers grids that are too near to be recordings (rule T12). On 900 runs with a partition, the longest wait after the healing is 41 s.
 
-**Test.** `node_that_has_drifted_alone_returns_although_it_reads_the_certificates`.
+**Test.** `node_that_has_drifted_alone_returns_although_it_reads_the_certificates`. Its first form passed without the fix, because the node moved before it counted as remote.
 
 **Cost.** A liar can draw a node whose gateways have all failed to a near grid. That node had no time to follow anyway.

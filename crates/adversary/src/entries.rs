@@ -28,6 +28,16 @@ pub fn create_random_receipts(row_bytes: usize, rng: &mut impl Rng) -> Vec<Encod
     (0..row_bytes.div_ceil(2)).map(|_| create_receipt(rng.random_range(1..1 << 17))).collect()
 }
 
+/// Returns enough receipts to fill `row_bytes`, each with a random reference that codes to over 8 bytes.
+pub fn create_large_receipts(ledger: &Ledger, row_bytes: usize, rng: &mut impl Rng) -> Vec<EncodedEntry> {
+    let request = ledger.describe_entry(&create_receipt(1));
+    let create_entry = |_| {
+        let request = EntryRequest { reference: Some(format!("{:016X}", rng.random::<u64>())), ..request.clone() };
+        ledger.resolve_request(&request).expect("the first item can be received without a lot")
+    };
+    (0..row_bytes.div_ceil(8)).map(create_entry).collect()
+}
+
 /// Returns enough issues with offline tags to fill `row_bytes`. Each exceeds the stock, so the checker of a run expects its
 /// rejection whether or not the offline counter is enabled.
 pub fn create_offline_issues(ledger: &Ledger, row_bytes: usize, rng: &mut impl Rng) -> Vec<EncodedEntry> {

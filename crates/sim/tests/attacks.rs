@@ -90,6 +90,8 @@ impl Attack {
             Strategy::FalseLinks | Strategy::FalseGateways | Strategy::FalseBackbone => MILD_MAX_LATENCY_S,
             Strategy::FalseNeighbors | Strategy::FalseSurvey => MILD_MAX_LATENCY_S,
             Strategy::ChainTrials | Strategy::DenseBursts => MILD_MAX_LATENCY_S,
+            Strategy::FalseLagSummaries | Strategy::NearGrid => MILD_MAX_LATENCY_S,
+            Strategy::LargeSpam | Strategy::DiluteWeight => MILD_MAX_LATENCY_S,
             _ => MAX_LATENCY_S,
         };
         let faults = create_strategy_faults(strategy);
@@ -215,6 +217,11 @@ define_tests! {
     survives_false_deficits: FalseDeficits,
     survives_trailing_lag: TrailingLag,
     survives_collide_macs: CollideMacs,
+    survives_false_lag_summaries: FalseLagSummaries,
+    survives_censor_restarted: CensorRestarted,
+    survives_large_spam: LargeSpam,
+    survives_dilute_weight: DiluteWeight,
+    survives_near_grid: NearGrid,
 }
 
 macro_rules! define_deadline_tests {
@@ -240,6 +247,7 @@ define_deadline_tests! {
     meets_deadline_under_loaded_stall: LoadedStall,
     meets_deadline_under_loaded_delay: LoadedDelay,
     meets_deadline_under_false_share: FalseShare,
+    meets_deadline_under_censor_restarted: CensorRestarted,
 }
 
 /// Long waits are rare, so this plays many seeds. The README lists those of a larger ledger as a known issue.
@@ -335,6 +343,68 @@ fn hostile_leaders_get_no_long_pace_on_even_terrain() {
     let pace = paces.into_iter().max().unwrap();
     // The last step before the limit is too large, so the attack ends just below it.
     assert!((max_pace - 8..=max_pace).contains(&pace), "the greatest pace is {pace}, and the limit {max_pace}");
+}
+
+/// Returns the figures of a run in which two nodes are off until `restart_s`, and seven others follow `strategy`. The
+/// leader joins those 5 s before the restart if `has_hostile_leader`.
+fn measure_restart(strategy: Strategy, restart_s: i64, has_hostile_leader: bool, seed: u64) -> Figures {
+    let nodes = Vec::from_iter((0..).step_by(3).take(FAULTY_COUNT - 3));
+    let fault = create_fault(FaultKind::Byzantine(strategy), &nodes, FROM_S, DURATION_S);
+    let leader_fault = Fault { nodes: FaultNodes::Proposer, at_us: (restart_s - 5) * SECOND_US, ..fault.clone() };
+    let mut scenario =
+        create_attacked_scenario([fault].into_iter().chain(has_hostile_leader.then_some(leader_fault)).collect());
+    scenario.faults.push(create_fault(FaultKind::Crash, &[1, 4], 90, restart_s));
+    measure_figures(&scenario, seed)
+}
+
+/// Plays `scenario`, and asserts that its record is valid.
+fn measure_figures(scenario: &Scenario, seed: u64) -> Figures {
+    let run = simulate(scenario, &create_settings(seed)).unwrap();
+    assert_eq!(run.violation, None, "seed {seed}");
+    let (figures, failures) = Limits::default().check(scenario, &run.record, Level::Safety);
+    assert_eq!(failures.first(), None, "seed {seed}");
+    figures
+}
+
+/// The nodes are off for 80 s, so half of their absence is 40 s. Beside silent nodes, they need under 20 s.
+#[test]
+#[should_panic(expected = "known bug: false lag summaries delay a catch-up")]
+fn restarted_nodes_catch_up_in_half_of_their_absence_under_false_lag_summaries() {
+    for seed in 1..=8 {
+        let figures = measure_restart(Strategy::FalseLagSummaries, 170, false, seed);
+        assert!(figures.accepted_max_s <= MILD_MAX_LATENCY_S && figures.max_lag_s <= 90.0, "seed {seed}: {figures:?}");
+        assert!(figures.max_lag_s <= 40.0, "known bug: false lag summaries delay a catch-up: seed {seed}: {figures:?}");
+    }
+}
+
+/// The timeout of a complaint starts anew after an absence (rule C2), which must not keep such a leader in office.
+#[test]
+#[should_panic(expected = "known bug: late entries under attack")]
+fn restarted_depots_meet_the_deadline_under_a_leader_that_censors_them() {
+    let measure_wait_s = |seed| measure_restart(Strategy::CensorRestarted, 130, true, seed).accepted_max_s;
+    let max_s = (1..=3).map(measure_wait_s).fold(0.0, f64::max);
+    assert!(max_s <= MAX_LATENCY_S, "an entry takes {max_s} s");
+    assert!(max_s <= MILD_MAX_LATENCY_S, "known bug: late entries under attack: an entry takes {max_s} s");
+}
+
+/// The seeds 1 to 4 are in time, and would only lengthen the test.
+#[test]
+#[should_panic(expected = "known bug: spam of large entries makes accepted entries late")]
+fn accepted_entries_meet_the_deadline_beside_large_spam_on_a_full_channel() {
+    let nodes = Vec::from_iter((0..).step_by(3).take(FAULTY_COUNT));
+    let fault = create_fault(FaultKind::Byzantine(Strategy::LargeSpam), &nodes, FROM_S, DURATION_S);
+    let mut scenario = Scenario { duration_us: 300 * SECOND_US, ..create_attacked_scenario(vec![fault]) };
+    let load = LoadPhase { from_s: 50, until_s: 210, rate_per_s: 600.0 };
+    for seed in 5..=12 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        scenario.workload = generate_workload(&scenario, &[load], TrafficShape::COUNTER, &mut rng);
+        let wait_s = measure_figures(&scenario, seed).accepted_max_s;
+        assert!(wait_s <= MAX_LATENCY_S, "seed {seed}: {wait_s} s");
+        assert!(
+            wait_s <= MILD_MAX_LATENCY_S,
+            "known bug: spam of large entries makes accepted entries late: seed {seed}: {wait_s} s"
+        );
+    }
 }
 
 #[test]

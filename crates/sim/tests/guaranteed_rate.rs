@@ -5,7 +5,7 @@ mod common;
 
 use std::collections::VecDeque;
 
-use common::{create_scenario, create_settings};
+use common::{create_fault, create_scenario, create_settings};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -110,6 +110,10 @@ impl Depot {
 /// Plays one depot for each of `forms` at the guaranteed rate, while the others overload a valley. Returns the form, the
 /// refusals and the longest wait of each such depot.
 fn play_depots(forms: &[Form]) -> Vec<(Form, usize, i64)> {
+    play_depots_with_faults(forms, Vec::new())
+}
+
+fn play_depots_with_faults(forms: &[Form], faults: Vec<Fault>) -> Vec<(Form, usize, i64)> {
     let (mut rng, end_s) = (ChaCha8Rng::seed_from_u64(1), LOAD_S.end + DEADLINE_S + 1);
     let mut scenario = Scenario { node_count: 49, duration_us: end_s * SECOND_US, ..create_scenario(Vec::new()) };
     (scenario.coordinators, scenario.medium.topology) = (vec![0, 1], slotledger_medium::Topology::Valley);
@@ -120,6 +124,7 @@ fn play_depots(forms: &[Form]) -> Vec<(Form, usize, i64)> {
     let create_item =
         |index| Item { is_lot_tracked: true, ..Item::new(&format!("vaccine_{index}"), Category::Medicine, "dose", 0) };
     scenario.items.extend((0..ITEM_COUNT).map(create_item));
+    scenario.faults = faults;
     let mut simulation = Simulation::new(&scenario, &create_settings(1)).unwrap();
     simulation.run_until(RECEIPT_S * SECOND_US);
     let mut depots = Vec::from_iter(indexes.zip(forms).map(|(index, &form)| Depot {
@@ -190,5 +195,19 @@ fn transfers_of_over_a_third_of_the_depots_are_accepted_beside_an_overload() {
     assert!(
         results.iter().all(|&(_, refusal_count, _)| refusal_count == 0),
         "known bug: many depots with large entries are refused within the guaranteed rate"
+    );
+}
+
+/// The f hostile depots count among those with large entries, so the factor of rule F5 is 1.
+#[test]
+#[should_panic(expected = "known bug: hostile depots dilute the weight for large entries")]
+fn ordinary_entries_are_accepted_beside_an_overload_and_hostile_depots_with_large_entries() {
+    let kind = FaultKind::Byzantine(Strategy::DiluteWeight);
+    let fault = Fault { until_us: None, ..create_fault(kind, &Vec::from_iter(10..26), RECEIPT_S, RECEIPT_S) };
+    let forms = [Form::Basket, Form::Registration, Form::Transfer, Form::Receipt];
+    let results = play_depots_with_faults(&forms, vec![fault]);
+    assert!(
+        results.iter().all(|&(_, refusal_count, _)| refusal_count == 0),
+        "known bug: hostile depots dilute the weight for large entries: {results:?}"
     );
 }

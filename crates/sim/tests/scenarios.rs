@@ -296,6 +296,20 @@ fn every_entry_commits_under_false_neighbor_lists_on_a_ridge() {
     }
 }
 
+/// See `journal/bug-near-grid-cuts-off-a-side-valley.md`.
+#[test]
+#[should_panic(expected = "known bug: a false near grid cuts off a side valley")]
+fn side_valley_meets_the_deadline_under_a_false_near_grid() {
+    for seed in 1..=4 {
+        let (mut scenario, limits) = load_template("ridge").generate(seed).unwrap();
+        set_strategy(&mut scenario, Strategy::NearGrid);
+        let (figures, failures) = limits.check(&scenario, &play_scenario(&scenario, seed), Level::Safety);
+        assert_only_backlog(&failures, seed);
+        let wait_s = figures.accepted_max_s;
+        assert!(wait_s <= DEADLINE_S, "known bug: a false near grid cuts off a side valley: seed {seed}, {wait_s} s");
+    }
+}
+
 /// Without the relays' ratings of rule D5, the liars get most of the relayed windows.
 #[test]
 fn false_links_keep_few_entries_of_a_valley_waiting() {

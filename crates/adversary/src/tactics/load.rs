@@ -1,10 +1,12 @@
-//! Abuses of the rules for large blocks and for a ledger under load (rules D10, F1, F2, F4, L11 and S11).
+//! Abuses of the rules for large blocks and for a ledger under load (rules D10, F1, F2, F4, F5, L11 and S11).
 
 use slotledger_consensus::schedule::Duty;
 use slotledger_consensus::wire::{Frame, Plan, Position, Progress, Report, Section, SizeClass, truncate_detail};
 
 use super::batches::request_bytes;
-use super::entries::{BatchSource, create_offline_issues, create_random_receipts, create_receipt};
+use super::entries::{
+    BatchSource, create_large_receipts, create_offline_issues, create_random_receipts, create_receipt,
+};
 use super::reports::fill_status_window;
 use super::{Coalition, Context, LeaderContext, Tactic, Turn};
 
@@ -39,6 +41,32 @@ impl Tactic for FiniteSpam {
         request_bytes(turn, if is_active { SizeClass::MAX_FINITE.to_bytes() } else { 0 });
         let chunk = (self.0)
             .build_chunk(context, turn, |context, bytes| create_random_receipts(bytes, &mut context.coalition.rng));
+        chunk.into_iter().for_each(|chunk| turn.set_frame(chunk));
+    }
+}
+
+/// Requests `request_bytes` in every round, and fills every grant with entries that count as large.
+pub struct LargeEntries {
+    request_bytes: usize,
+    source: BatchSource,
+}
+
+impl LargeEntries {
+    /// A request whose batch is just large enough to count.
+    pub const MIN_REQUEST_BYTES: usize = 56;
+
+    pub fn new(request_bytes: usize) -> Self {
+        Self { request_bytes, source: BatchSource::default() }
+    }
+}
+
+impl Tactic for LargeEntries {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        fill_status_window(turn);
+        request_bytes(turn, self.request_bytes);
+        let chunk = (self.source).build_chunk(context, turn, |context, bytes| {
+            create_large_receipts(context.node.chain().ledger(), bytes, &mut context.coalition.rng)
+        });
         chunk.into_iter().for_each(|chunk| turn.set_frame(chunk));
     }
 }

@@ -1,6 +1,7 @@
 //! Shifts its transmissions and signs beacons with a wrong time. The liars change their method together.
 
 use rand::Rng;
+use slotledger_consensus::wire::{Frame, Report};
 use slotledger_link::{MAX_HOP_COUNT, get_guard_us};
 
 use super::{Content, Context, Tactic, Turn};
@@ -60,5 +61,27 @@ impl Tactic for FalseHops {
     fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
         let remote_count = 1 + (turn.start.slot() / METHOD_SLOTS % u32::from(MAX_HOP_COUNT)) as u8;
         turn.hop_count = Some(if context.coalition.get_rank().is_multiple_of(2) { 0 } else { remote_count });
+    }
+}
+
+/// Sends its owner frames late, with the hop count of a source, so that they form a grid that a remote node may move to
+/// under a lease (rule T12). Every second one is a beacon, which signs that grid.
+pub struct NearGrid;
+
+impl NearGrid {
+    /// Just beyond the tolerance of the receivers, so that a node on the false grid can read no lent frame.
+    const DELAY_US: i64 = 1_500;
+}
+
+impl Tactic for NearGrid {
+    fn rewrite_turn(&mut self, context: &mut Context, turn: &mut Turn) {
+        if !turn.is_owner_window() {
+            return;
+        }
+        (turn.shift_us, turn.hop_count) = (Self::DELAY_US, Some(0));
+        turn.set_content(match context.coalition.rng.random() {
+            true => Content::Payload(context.node.link().seal_beacon(turn.start.slot())),
+            false => Content::Frame(Frame::Status(Report::default())),
+        });
     }
 }
