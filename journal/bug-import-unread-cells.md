@@ -22,8 +22,8 @@ Two ordinary files were refused too: one with a year of two digits, and one whos
 The list of harmless names is gone. Each value under the header is read or is part of one question, and the node remembers the values that the question showed.
 A column that is filled throughout with different values is remembered as a whole, since otherwise each new name would be a question.
 
-A plain title above the header is still printed and skipped. Asking about each title would be simpler, but a file with a title must read like a clean one.
-Word lists remain for titles and totals. For a title they only raise a question, and a labelled total is skipped only if its figures are sums or it has none.
+A title is asked about too, unless it is read: see [the later cases](bug-import-open-cases.md). The other text in a totals row whose figures are sums is not.
+Word lists remain for titles and totals. For a title they only word the question and make its answer hold for that exact text, and a labelled total is skipped only if its figures are sums or it has none.
 
 ## Cost and failed options
 

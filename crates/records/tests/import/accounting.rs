@@ -64,11 +64,11 @@ fn no_unknown_value_in_a_column_a_row_or_a_title_is_dropped_without_a_word() {
             for file in [replaced_rows, extended_rows, inserted_rows].map(|rows| join_rows(&rows)) {
                 assert!(is_accounted_for(&file, &value, row_index + 1, &options), "seed {seed}, {value}:\n{file}");
             }
-            // A title that labels a column's field stops the import, and any other is at least printed.
-            let title = format!("{}: {value}", table[0][column_index]);
-            let file = format!("{title}\n{layout}");
-            let notices = parse_file(file.as_bytes(), &options).unwrap().messages.notices;
-            assert!(notices.iter().any(|notice| notice.message.contains(&title)), "seed {seed}:\n{file}");
+            let label = &table[0][column_index];
+            for title in [value.clone(), format!("{label}: {value}"), format!("Date: 2027-02-09{delimiter}{value}")] {
+                let file = format!("{title}\n{layout}");
+                assert!(is_accounted_for(&file, &value, 1, &options), "seed {seed}:\n{file}");
+            }
             let file = format!("{layout}\n# {value}");
             assert!(is_accounted_for(&file, &value, table.len() + 1, &options), "seed {seed}:\n{file}");
         }
@@ -333,6 +333,19 @@ fn a_second_sheet_that_breaks_the_rule_and_repeats_every_row_is_not_skipped() {
 }
 
 #[test]
+fn a_backdated_file_with_other_figures_is_not_booked_beside_the_original() {
+    let create_file = |date, rice, diesel| {
+        format!("date,kind,item,qty\n{date},receive,rice,{rice}\n{date},receive,diesel,{diesel}\n")
+    };
+    let (mut node, file) = (Node::new(), create_file("2027-02-07", 5, 70));
+    node.import_file(&create_file("2027-02-08", 50, 7), "--source-by date").unwrap();
+    node.assert_asked(&file, "", "matching_rows", "may be entry 1");
+    node.clone().assert_booked(&file, "--matching-rows book", &["receive rice 5", "receive diesel 70"]);
+    node.import_file(&file, "--matching-rows skip --changed-rows reverse").unwrap();
+    assert_eq!(["rice", "diesel"].map(|item| node.get_change(item)), [5, 70]);
+}
+
+#[test]
 #[should_panic(expected = "known bug: a redated and rewritten sheet")]
 fn a_redated_sheet_with_mostly_other_figures_is_not_booked_beside_the_original() {
     let create_file =
@@ -344,10 +357,15 @@ fn a_redated_sheet_with_mostly_other_figures_is_not_booked_beside_the_original()
 }
 
 #[test]
-#[should_panic(expected = "known bug: a title in unknown words")]
 fn a_title_that_cancels_the_rows_in_unknown_words_stops_the_import() {
-    let result = Node::new().import_file("Imefutwa\ndate,kind,item,qty\n2027-02-08,receive,rice,50\n", "");
-    assert!(result.is_err(), "known bug: a title in unknown words is skipped");
+    let create_file = |title, id| format!("{title}\nid,date,kind,item,qty\n{id},2027-02-08,receive,rice,50\n");
+    let mut node = Node::new();
+    node.assert_asked(&create_file("Receipts January 2027", "a"), "", "unread_parts", "which is a title");
+    node.assert_booked(&create_file("Receipts January 2027", "a"), "--ignore-text", &["receive rice 50"]);
+    node.assert_booked(&create_file("Receipts February 2027\nDepot: 0", "b"), "", &["receive rice 50"]);
+    for title in ["Imefutwa", "Receipts February 2027 ✗", "Date: 2027-02-08 10:00 imefutwa"] {
+        node.assert_asked(&create_file(title, "c"), "", "unread_parts", title);
+    }
 }
 
 #[test]
@@ -648,4 +666,54 @@ fn a_typed_delivery_note_is_recognized_under_another_date() {
     node.assert_asked(&create_file("2027-02-11"), "", "matching_rows", "entry 0");
     node.clone().assert_booked(&create_file("2027-02-11"), "--matching-rows skip --changed-rows skip", &[]);
     assert_eq!(node.import_file(&create_file("2027-03-20"), "").unwrap().steps.len(), 1);
+}
+
+#[test]
+fn a_row_with_its_own_id_a_date_and_a_party_is_no_subtotal() {
+    let create_file = |id: &str, supplier: &str, last_row: &str| {
+        let rows = String::from_iter((1..=5).map(|index| format!("G{index},2027-02-09,receive,diesel,200,Fuel Co\n")));
+        format!("id,date,kind,item,qty,supplier\n{rows}{id},2027-02-09,receive,diesel,1000,{supplier}\n{last_row}")
+    };
+    let last_row = "G7,2027-02-09,receive,diesel,300,Fuel Co\n";
+    for (last_row, expected_change) in [("", 2000), (last_row, 2300)] {
+        assert_eq!(Node::with_file(&create_file("G6", "Fuel Co", last_row)).get_change("diesel"), expected_change);
+    }
+    for (id, supplier) in [("G6", ""), ("Jumla", "Fuel Co")] {
+        Node::new().assert_asked(&create_file(id, supplier, last_row), "", "possible_totals", "line 7");
+    }
+    assert!(Node::new().import_file(&create_file("G5", "Fuel Co", last_row), "").is_err());
+}
+
+#[test]
+fn a_column_that_names_two_goods_is_not_read_as_the_second() {
+    for name in ["Maize/Rice (kg)", "Beans/Rice (kg)", "beans/rice"] {
+        let file = format!("card,kerosene,{name}\n17,2,5\n");
+        assert_entries(&file, &["issue kerosene 2 household=17"]);
+        assert_asked(&file, &format!("column {name:?}"));
+    }
+    assert_entries("card,ration/rice\n17,5\n", &["issue rice 5 household=17"]);
+}
+
+#[test]
+fn a_typed_transfer_or_confirmation_is_recognized_under_another_date() {
+    let mut node = Node::new();
+    node.send_load(json!({"kind": "transfer", "item": "rice", "quantity": 1000, "counterparty": 0}));
+    let waybill = node.create_options().depot.unwrap().waybills.iter().map(|view| view.waybill).max().unwrap();
+    for request in [
+        json!({"kind": "transfer", "item": "diesel", "quantity": 900, "counterparty": 2, "reference": "WB-7"}),
+        json!({"kind": "confirm", "item": "rice", "quantity": 400, "counterparty": 1, "waybill": waybill}),
+        json!({"kind": "receive", "item": "kerosene", "quantity": 50, "reference": "DN-1"}),
+    ] {
+        node.type_entry(request);
+    }
+    node.set_date("2027-02-20");
+    let create_file = |date, row| format!("date,kind,item,qty,to,waybill,reference\n{date},{row}\n");
+    let rows =
+        ["transfer,diesel,900,2,WB-7,", &format!("confirm,rice,400,,1-{waybill},"), "receive,kerosene,50,,,dn 1"];
+    for (sequence, row) in rows.into_iter().enumerate() {
+        let file = create_file("2027-02-11", row);
+        node.clone().assert_asked(&file, "", "matching_rows", &format!("entry {sequence}"));
+        node.clone().assert_booked(&file, "--matching-rows skip --changed-rows skip", &[]);
+    }
+    assert_eq!(node.import_file(&create_file("2027-02-17", rows[0]), "").unwrap().steps.len(), 1);
 }

@@ -7,6 +7,13 @@ use crate::{
     format_entries, node::Node,
 };
 
+/// Asserts that the only unread part of `file` is a title that suggests no field.
+#[track_caller]
+fn assert_plain_title(file: impl AsRef<[u8]>) {
+    let question = find_question(file, &create_catalog_options()).unwrap();
+    assert!(question.contains("which is a title") && question.matches("\n  - ").count() == 1, "{question}");
+}
+
 #[test]
 fn an_unknown_column_with_a_value_is_asked_about() {
     for (name, value) in [
@@ -105,7 +112,7 @@ fn the_node_remembers_the_answer_for_the_columns_that_were_shown() {
 }
 
 #[test]
-fn a_title_with_a_date_is_asked_about_only_if_the_rows_lack_their_own() {
+fn a_title_may_date_only_rows_that_lack_their_own_date() {
     for text in [
         "Issues of 29/01/27",
         "Counted on 20270206",
@@ -116,11 +123,11 @@ fn a_title_with_a_date_is_asked_about_only_if_the_rows_lack_their_own() {
     ] {
         assert_asked(format!("{text}\nitem,counted\ndiesel,200\n"), text);
         assert_asked(format!("{text}\nDate: 2027-02-10\nitem,counted\ndiesel,200\n"), text);
-        assert_not_asked(format!("{text}\nitem,counted,date\ndiesel,200,2027-02-10\n"));
+        assert_plain_title(format!("{text}\nitem,counted,date\ndiesel,200,2027-02-10\n"));
         assert_asked(format!("item,counted,date\ndiesel,200,2027-02-10\n{text},\n"), text);
     }
-    assert_not_asked("Stock count\nitem,counted\ndiesel,3\n");
-    assert_not_asked("Stock count March 2027\nDate: 2027-02-10\nitem,counted\ndiesel,3\n");
+    assert_plain_title("Stock count\nitem,counted\ndiesel,3\n");
+    assert_plain_title("Stock count March 2027\nDate: 2027-02-10\nitem,counted\ndiesel,3\n");
     let (mut node, file) = (Node::new(), "Form 12\nid,kind,item,qty\na,receive,rice,4\n");
     node.assert_asked(file, "--ignore-other-columns", "unread_parts", "Form 12");
     node.assert_booked(file, "--ignore-text", &["receive rice 4"]);
@@ -179,10 +186,10 @@ fn text_that_names_another_depot_is_asked_about() {
         assert_asked(format!("{title}\n{table}"), "which names depot");
     }
     for title in ["Stock count Lakeside", "Depot stock 2027", "Lakeside/Depot 0"] {
-        assert_not_asked(format!("{title}\n{table}"));
+        assert_plain_title(format!("{title}\n{table}"));
     }
-    assert_not_asked("Hilltop\nkind,item,qty,to\ntransfer,rice,5,2\n");
-    assert_not_asked("Hilltop\ndepot,item,counted\n0,diesel,3\n");
+    assert_plain_title("Hilltop\nkind,item,qty,to\ntransfer,rice,5,2\n");
+    assert_plain_title("Hilltop\ndepot,item,counted\n0,diesel,3\n");
 }
 
 #[test]
@@ -197,10 +204,10 @@ fn text_that_names_a_unit_or_a_lot_is_asked_about() {
         "Quantities in thousands",
     ] {
         assert_asked(build(title), "names the unit");
-        assert_not_asked(build(title).replace(",40", ",40 kg"));
+        assert_plain_title(build(title).replace(",40", ",40 kg"));
     }
     for title in ["Receipts (kg)", "Store at Mt Elgon by T. Okoro", "Batch: 7"] {
-        assert_not_asked(build(title));
+        assert_plain_title(build(title));
     }
     assert_asked("item,counted\nrice,900\nFuel (in drums),\ndiesel,3\n", "names the unit drums");
     assert_asked("item,counted\ndiesel,3\nAll quantities in drums,\n", "names the unit drums");
@@ -261,5 +268,5 @@ fn a_title_that_only_resembles_a_depot_or_a_lot_is_no_error() {
     for title in ["Lakeside depot 10 February 2027", "Goods received at depot: 2 trucks", "Stock at depot 10/02/2027"] {
         assert_entries(format!("{title}\ndate,item,counted\n2027-02-10,diesel,3\n"), &["count diesel 3"]);
     }
-    assert_not_asked("Lot AMX2\ndate,household,rice (kg)\n2027-02-10,17,10\n");
+    assert_plain_title("Lot AMX2\ndate,household,rice (kg)\n2027-02-10,17,10\n");
 }

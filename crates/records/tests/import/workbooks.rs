@@ -231,3 +231,19 @@ fn expiry_that_shows_no_year_is_refused() {
     }
     assert_entries(build("d-mmm-yy"), &["receive amoxicillin 5 expires_on=2027-12-29 lot=A1"]);
 }
+
+#[test]
+fn date_cell_beside_a_date_that_stayed_text_is_refused() {
+    let build = |day, text: &str| {
+        let rows =
+            ["kind,item,quantity,lot,expiry", "receive,amoxicillin,5,A", &format!("receive,amoxicillin,6,B,{text}")];
+        build_workbook(&rows, |sheet| {
+            let date = rust_xlsxwriter::ExcelDateTime::from_ymd(2030, 3, day).unwrap();
+            sheet.write_with_format(1, 4, &date, &Format::new().set_num_format("mm/dd/yyyy")).unwrap();
+        })
+    };
+    assert_refused(build(8, "25/08/2030"), 2, "may have swapped day and month");
+    for (day, text) in [(3, "25/08/2030"), (13, "25/08/2030"), (8, "2030-08-25"), (8, "25 Aug 2030")] {
+        assert_eq!(crate::format_entries(build(day, text), &crate::create_catalog_options()).len(), 2);
+    }
+}

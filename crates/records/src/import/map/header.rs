@@ -38,6 +38,8 @@ pub(super) struct HeaderCell {
     pub name: String,
     /// The name without its unit.
     stem: String,
+    /// `stem` without the names of a form's groups.
+    question: String,
     pub unit: Option<String>,
     pub role: Role,
 }
@@ -162,7 +164,7 @@ impl<'a> Header<'a> {
         if !is_register || (has_events && !self.options.is_register) {
             for cell_index in 0..self.cells.len() {
                 let cell = &self.cells[cell_index];
-                let question = cell.stem.rsplit('/').next().unwrap_or_default();
+                let question = cell.question.as_str();
                 let code = match self.options.catalog {
                     Some(_) => ([&cell.name, &cell.stem, question].into_iter())
                         .find_map(|text| Some(self.options.find_item(text)?.code.clone())),
@@ -517,7 +519,12 @@ fn read_cells(row: &Row, options: &ImportOptions) -> Vec<HeaderCell> {
             let units = Vec::from_iter(words.iter().map(String::as_str).filter(is_any_unit));
             unit = (!units.is_empty()).then(|| units.join(" "));
         }
-        HeaderCell { name: name.to_owned(), stem, unit, role }
+        // `Maize/Rice` names two goods, and `ration/rice` a question in a group.
+        let is_grouped = |(prefix, _): &(&str, &str)| {
+            is_group(prefix) && prefix.split('/').all(|group| options.find_item(group.trim()).is_none())
+        };
+        let question = stem.rsplit_once('/').filter(is_grouped).map_or(&*stem, |(_, question)| question).to_owned();
+        HeaderCell { name: name.to_owned(), stem, question, unit, role }
     };
     names.iter().map(read_cell).collect()
 }

@@ -13,6 +13,7 @@ use crate::import::{
     messages::{ImportError, MAX_FILE_BYTES, Messages},
     read::{
         csv_rows,
+        date::{has_only_one_order, may_be_swapped},
         number::{DecimalMark, split_quantity},
         row::{CellDisplay, Row, is_formula_error},
         words::{hash_bytes, is_among, normalize_keyword},
@@ -111,6 +112,7 @@ impl<'a> Table<'a> {
             totals_rows.push(row);
         }
         check_blank_statuses(&rows, &header, messages);
+        check_date_cells(&rows, &header, messages);
         rows.retain(|row| messages.record_result(row.line, header.check_cells(row)).is_some());
         Ok(Self { header, title_rows, text_rows, label_rows, rows, cancelled_rows, totals_rows, file_hash })
     }
@@ -164,6 +166,27 @@ fn check_blank_statuses(rows: &[Row], header: &Header, messages: &mut Messages) 
     for row in rows.iter().filter(|row| get_status(row).is_none() && has_figure(row, header)) {
         let message = format!("status is blank, but line {line} has {status:?}; fill it in or pass --ignore-column");
         messages.add_error(row.line, message);
+    }
+}
+
+/// Adds an error for each date cell of `rows` whose day and month a spreadsheet may have swapped. If dates are typed in the
+/// other order than its own, it swaps those up to the 12th, and leaves the later ones as text.
+fn check_date_cells(rows: &[Row], header: &Header, messages: &mut Messages) {
+    for column in [Column::Date, Column::ExpiresOn] {
+        let Some(cell_index) = header.get_index(column) else { continue };
+        let cells = rows.iter().filter_map(|row| Some((row, row.get_value(cell_index)?)));
+        let is_date_cell = |(row, _): &(&Row, &str)| row.date_indexes.contains(&cell_index);
+        let mut date_cells = cells.clone().filter(is_date_cell).filter(|(_, text)| may_be_swapped(text)).peekable();
+        let find_text_cell = |_| cells.clone().find(|cell| !is_date_cell(cell) && has_only_one_order(cell.1));
+        let Some((text_row, text)) = date_cells.peek().and_then(find_text_cell) else { continue };
+        for (row, date) in date_cells {
+            let message = format!(
+                "{column} is stored as {date}, but line {} has the text {text:?}, so the spreadsheet may have swapped day \
+                 and month; type the dates of both kinds again in the form 2027-03-01",
+                text_row.line
+            );
+            messages.add_error(row.line, message);
+        }
     }
 }
 

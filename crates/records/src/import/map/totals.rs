@@ -27,6 +27,11 @@ const UNLABELLED_TOTAL_ERROR: &str = "the row sums other rows or numbers the col
                                       pass --sections if it is one";
 /// An entry often equals the sum of fewer rows, so that alone raises no doubt.
 const MIN_SUMMED_ROW_COUNT: usize = 5;
+/// The columns that name the other party or its document. A total may have a number of persons in the column of cards.
+const PARTY_COLUMNS: [Column; 7] = {
+    use Column::*;
+    [Supplier, Reference, Waybill, Recipient, Counterparty, Origin, Destination]
+};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Label {
@@ -96,6 +101,17 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
     let card_lengths =
         Vec::from_iter(rows.iter().filter_map(|row| Some(header.get_cell(row, Column::Household)?.len())));
     let has_short_card = card_lengths.split_last().is_some_and(|(last, others)| others.iter().all(|it| it > last));
+    let (mut id_counts, mut id_form_counts) = (HashMap::<_, usize>::new(), HashMap::<_, usize>::new());
+    for id in rows.iter().filter_map(|row| header.get_cell(row, Column::Id)) {
+        *id_counts.entry(id.to_owned()).or_default() += 1;
+        *id_form_counts.entry(remove_digits(id)).or_default() += 1;
+    }
+    // A total may have the id of the row above it, or a label in its place.
+    let has_own_id = |row: &Row| {
+        header
+            .get_cell(row, Column::Id)
+            .is_some_and(|id| id_counts[id] == 1 && id_form_counts[&remove_digits(id)] > MIN_SUMMED_ROW_COUNT)
+    };
     let mut row_facts = labels.into_iter().zip(row_figures);
     let mut totals_rows = Vec::new();
     rows.retain(|row| {
@@ -132,9 +148,9 @@ pub(super) fn remove_totals(rows: &mut Vec<Row>, header: &Header, messages: &mut
         let is_total = match (label, has_key(row)) {
             (Label::None, true) => {
                 let has_cell = |column| header.get_cell(row, column).is_some();
-                // A program has written such a row.
-                let is_entry =
-                    header.options.has_sections || has_cell(Column::AfterSequence) || has_cell(Column::KoboId);
+                let is_exported = has_cell(Column::AfterSequence) || has_cell(Column::KoboId);
+                let is_document = has_own_id(row) && has_cell(Column::Date) && PARTY_COLUMNS.into_iter().any(has_cell);
+                let is_entry = header.options.has_sections || is_exported || is_document;
                 let is_in_log = !is_last && !is_first && has_cell(Column::Id) && has_cell(Column::Date);
                 let may_be_total = !is_entry && may_be_unlabelled_total();
                 // A log is imported again and again, so only the import that would book the row asks about it.
@@ -253,6 +269,10 @@ fn is_label(value: &str, header: &Header) -> bool {
 
 fn is_only_label(value: &str) -> bool {
     split_words(value).iter().all(|word| is_among(word, LABEL_WORDS) || is_among(word, QUALIFIER_WORDS))
+}
+
+fn remove_digits(value: &str) -> String {
+    value.replace(|character: char| character.is_ascii_digit(), "")
 }
 
 fn has_digit(value: &str) -> bool {

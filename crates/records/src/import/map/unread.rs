@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use chrono::{Month, Weekday};
 use slotledger_crypto::NodeIndex;
 use slotledger_ledger::{Item, LotCode};
 
@@ -16,7 +17,7 @@ use super::{
 use crate::import::{
     messages::Messages,
     read::{
-        date::{may_have_date, parse_date},
+        date::{has_time, may_have_date, parse_date, parse_time_of_day},
         row::Row,
         words::{has_waybill, hash_bytes, is_among, normalize_key, split_words},
     },
@@ -34,6 +35,8 @@ const MIN_WORD_LENGTH: usize = 4;
 const MAX_DEPOT_INDEX: NodeIndex = 1000;
 /// The most words of a depot's name.
 const MAX_NAME_LENGTH: usize = 4;
+/// The fields that the console prints above a tally sheet, beside its date.
+const TALLY_SHEET_LABELS: [&str; 2] = ["Sheet number", "Clerk"];
 
 /// A column with values, or a row of text, that is not read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,6 +56,15 @@ pub(crate) enum UnreadKind {
     /// A column that the user has named as one to ignore.
     ExcludedColumn,
     Text,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TextKind {
+    /// A row above the header, or the heading of a further page.
+    Title,
+    /// The text of a totals row whose figures are sums of other rows.
+    TotalLabel,
+    Other,
 }
 
 /// Returns the parts of `table` that need the user's answer, and adds a notice for each title and ignored column.
@@ -88,20 +100,26 @@ pub(super) fn list_unread_parts(table: &Table, entries: &[ImportedEntry], messag
         row.values()
             .all(|(index, value)| index == 0 && value.parse::<u16>().is_ok() && !is_read(&header.cells[0], header))
     };
-    let headings = table.title_rows.iter().chain(&table.label_rows).map(|row| (row, true));
-    for (row, is_heading) in headings.chain(table.text_rows.iter().map(|row| (row, reader.is_page_heading(row)))) {
+    let titles = table.title_rows.iter().map(|row| (row, TextKind::Title));
+    let labels = table.label_rows.iter().map(|row| (row, TextKind::TotalLabel));
+    let get_kind = |row| if reader.is_page_heading(row) { TextKind::Title } else { TextKind::Other };
+    for (row, kind) in titles.chain(labels).chain(table.text_rows.iter().map(|row| (row, get_kind(row)))) {
         let text = row.join_values();
         if row.line < header.line && !reader.is_date_title(row) {
             messages.add_notice(row.line, format!("ignored: the title {text:?}"));
         }
         let (cause, key) = match messages.record_result(row.line, reader.find_meaning(row)).flatten() {
-            _ if !is_heading && has_figure(row, header) => {
+            _ if kind == TextKind::Other && has_figure(row, header) => {
                 messages.add_notice(row.line, "ignored: a row that may be a total");
                 ("may be a total, or an entry that lacks a cell".to_owned(), row.format_key())
             }
             Some(cause) => (cause, normalize_key(&text)),
+            None if kind == TextKind::Title => match reader.find_unread_text(row) {
+                Some(unread_text) => ("is a title".to_owned(), mask_numbers(&mask_date_names(&unread_text))),
+                None => continue,
+            },
             // The question about its column covers the number of a blank row.
-            None if is_heading || is_row_number(row) => continue,
+            None if kind == TextKind::TotalLabel || is_row_number(row) => continue,
             None => ("is no entry".to_owned(), mask_numbers(&text)),
         };
         let description = format!("the text {} on line {}, which {cause}", format_sample(&text), row.line);
@@ -181,6 +199,14 @@ fn mask_numbers(text: &str) -> String {
     words.join(" ")
 }
 
+/// Replaces each name of a month or a weekday in `text` by a number, so that next month's title has the same key.
+fn mask_date_names(text: &str) -> String {
+    let is_date_name = |word: &str| word.parse::<Month>().is_ok() || word.parse::<Weekday>().is_ok();
+    let words =
+        text.split_whitespace().map(|word| if is_date_name(word.trim_matches([',', '.'])) { "1" } else { word });
+    Vec::from_iter(words).join(" ")
+}
+
 fn format_sample(text: &str) -> String {
     let mut characters = text.chars();
     let sample = String::from_iter(characters.by_ref().take(MAX_SAMPLE_LENGTH));
@@ -242,6 +268,41 @@ impl<'a> TextReader<'a> {
         let label_count = labels.filter(|it| matches!(it.0, Column::Date | Column::Depot)).count();
         self.table.title_rows.iter().any(|title| title.join_values() == row.join_values())
             || row.values().count() <= 2 && label_count > 0
+    }
+
+    /// Returns the title `row` without its labelled dates, the depot's own name and the fields of the console's tally
+    /// sheet, unless nothing else is left.
+    fn find_unread_text(&self, row: &Row) -> Option<String> {
+        let header = &self.table.header;
+        let own_depot = header.options.depot.as_ref().map(|depot| depot.index);
+        let is_own_depot = |depot| own_depot.is_none_or(|it| it == depot);
+        let is_read = |&(column, _, value): &(Column, u64, &str)| match column {
+            // `parse_date` ignores any text after a time.
+            Column::Date => {
+                parse_date(value, header.options.date_order).is_ok()
+                    && (!has_time(value) || parse_time_of_day(value, 0).is_some())
+            }
+            _ => column == Column::Depot && header.resolve_depot(value).is_ok_and(is_own_depot),
+        };
+        let read_values = Vec::from_iter(iter_labelled_values(std::slice::from_ref(row)).filter(is_read));
+        let is_read_cell = |cell: &str| {
+            let (label, value) = cell.split_once(':').unwrap_or((cell, ""));
+            let label_column = Column::from_name(label, false, |_| false).map(|(column, _)| column);
+            header.options.find_depot(cell).is_some_and(is_own_depot)
+                || read_values.iter().any(|&(column, _, read_value)| {
+                    cell == read_value || label_column == Some(column) && ["", read_value].contains(&value.trim())
+                })
+        };
+        let (mut cells, mut unread_cells) = (row.values().map(|(_, cell)| cell).peekable(), Vec::new());
+        while let Some(cell) = cells.next() {
+            let (label, value) = cell.split_once(':').unwrap_or((cell, ""));
+            match TALLY_SHEET_LABELS.contains(&label) {
+                true if value.is_empty() => _ = cells.next_if(|cell| !TALLY_SHEET_LABELS.contains(cell)),
+                true => {}
+                false => unread_cells.extend((!is_read_cell(cell)).then_some(cell)),
+            }
+        }
+        (!unread_cells.is_empty()).then(|| unread_cells.join(" "))
     }
 
     /// Returns what the text in `row` may say about the rows. Fails if its label contradicts them.

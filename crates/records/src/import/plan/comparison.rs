@@ -1,13 +1,14 @@
 //! Finds the booked line that each row of a file stands for, or may stand for.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use slotledger_ledger::{Date, EntryKind};
+use slotledger_ledger::{Date, EntryKind, EntryRequest};
 
 use super::{
     claims::{Claims, RowLine},
     history::BookedLine,
     line::{Line, hash_key},
     sheets::Scope,
+    source::RowSource,
     submission::SubmissionState,
 };
 use crate::import::{
@@ -16,11 +17,14 @@ use crate::import::{
         identity::{KOBO_ID_PREFIX, append_goods, has_separate_lines},
         options::DepotState,
     },
+    read::words::normalize_key,
 };
 use crate::report::Month;
 
 /// A supplier may reuse the number of a delivery note after this many days.
 const MAX_DELIVERY_NOTE_DAYS: u16 = 31;
+/// A truck's number may serve as the reference of each of its weekly loads.
+const MAX_WAYBILL_DAYS: u16 = 6;
 
 /// Pairs the rows with the lines that are booked under their ids, and adds the sheets of those to `scope`.
 pub(super) fn compare_ids<'a>(claims: &mut Claims<'a>, scope: &mut Scope<'a>, depot: &DepotState) {
@@ -182,10 +186,7 @@ pub(super) fn find_matching_lines(claims: &mut Claims, scope: &Scope, depot: &De
             let id = booked.ids.first().map(|id| &**id);
             if is_foreign(booked) && booked.is_standing() { list_name_keys(&booked.line, id) } else { Vec::new() }
         },
-        |row, booked| {
-            row.may_have_date(booked.line.date, booked)
-                || !is_other_sheet(booked) && has_same_delivery_note(row, booked)
-        },
+        |row, booked| row.may_have_date(booked.line.date, booked),
     ));
     for has_id in [false, true] {
         row_indexes.extend(claims.claim_lines(
@@ -205,15 +206,25 @@ pub(super) fn find_matching_lines(claims: &mut Claims, scope: &Scope, depot: &De
             |row, booked| row.line.has_same_subject(&booked.line),
         ));
     }
+    row_indexes.extend(claims.claim_lines(
+        |row| hash_delivery_note(&row.line).filter(|_| is_row(row)),
+        |booked| {
+            let is_candidate = is_foreign(booked) && booked.is_standing() && !is_other_sheet(booked);
+            is_candidate.then(|| hash_delivery_note(&booked.line)).flatten()
+        },
+        may_be_same_delivery,
+    ));
     if let Some(sheet) = find_redated_sheet(claims, scope).filter(|_| answers.new_lines.is_empty()) {
-        row_indexes.extend(claims.claim_lines(
-            |row| Some(hash_key((row.line.subject, row.line.get_base_units()))),
-            |booked| {
-                let is_candidate = booked.is_standing() && booked.sheet == Some(sheet);
-                is_candidate.then(|| hash_key((booked.line.subject, booked.line.get_base_units())))
-            },
-            |_, _| true,
-        ));
+        for has_quantity in [true, false] {
+            row_indexes.extend(claims.claim_lines(
+                |row| Some(hash_goods(&row.line, has_quantity)),
+                |booked| {
+                    (booked.is_standing() && booked.sheet == Some(sheet))
+                        .then(|| hash_goods(&booked.line, has_quantity))
+                },
+                |_, _| true,
+            ));
+        }
     }
     for row_index in row_indexes {
         let row = &mut claims.rows[row_index];
@@ -237,18 +248,29 @@ fn is_scan_booked_later(row: &RowLine, booked: &BookedLine, depot: &DepotState) 
         && row.line.date.is_some_and(is_earlier)
 }
 
-/// Returns whether `row` is a receipt with the reference and the quantity of `booked`, at about its date.
-fn has_same_delivery_note(row: &RowLine, booked: &BookedLine) -> bool {
-    let (request, other) = (row.line.request, booked.line.request);
-    let is_near = |date: Date, other: Date| date.max(other).count_days_since(date.min(other)) <= MAX_DELIVERY_NOTE_DAYS;
-    row.line.kind == EntryKind::Receive
-        && request.reference.is_some()
-        && (&request.reference, row.line.quantity) == (&other.reference, booked.line.quantity)
+/// Hashes the goods of `line` with its waybill or its reference, if it has either.
+fn hash_delivery_note(line: &Line) -> Option<u64> {
+    let EntryRequest { waybill, reference, .. } = line.request;
+    let reference = reference.as_deref().filter(|_| waybill.is_none()).map(normalize_key);
+    (waybill.is_some() || reference.is_some()).then(|| hash_key((hash_goods(line, true), waybill, reference)))
+}
+
+/// Returns whether `row` and `booked`, which have one delivery note, name no two senders and have about the same date.
+fn may_be_same_delivery(row: &RowLine, booked: &BookedLine) -> bool {
+    let max_day_count = if row.line.kind == EntryKind::Receive { MAX_DELIVERY_NOTE_DAYS } else { MAX_WAYBILL_DAYS };
+    let is_near = |date: Date, other: Date| date.max(other).count_days_since(date.min(other)) <= max_day_count;
+    row.line.request.counterparty.zip(booked.line.request.counterparty).is_none_or(|(depot, other)| depot == other)
         && row.line.date.is_some_and(|date| booked.list_dates().any(|other| is_near(date, other)))
+}
+
+/// Hashes the kind, the item and the party of `line`, and its quantity if `has_quantity`.
+fn hash_goods(line: &Line, has_quantity: bool) -> u64 {
+    hash_key((line.subject, line.get_base_units().filter(|_| has_quantity)))
 }
 
 /// Returns the sheet of which a new file may correct the date, although the user's rule takes it for another sheet. Three
 /// quarters of each one's rows are in the other, the file has one date, and the file's date does not follow the booking of that sheet.
+/// If the file has the name of that sheet's file and an earlier date, their quantities may differ.
 fn find_redated_sheet<'a>(claims: &Claims<'a>, scope: &Scope) -> Option<&'a str> {
     // One row alone often repeats, as a generator's daily fuel does.
     let date = claims.rows.get(1)?.line.date.filter(|_| scope.sheets.is_empty() && !scope.is_named)?;
@@ -259,12 +281,29 @@ fn find_redated_sheet<'a>(claims: &Claims<'a>, scope: &Scope) -> Option<&'a str>
     {
         return None;
     }
-    let get_key = |line: &Line| hash_key((line.subject, line.get_base_units()));
+    // Daily sheets may be typed into one file, but their dates then rise.
+    let is_overwritten = |source: &RowSource| scope.file.has_name_of(&source.file) && source.date > Some(date);
+    find_similar_sheet(claims, scope, date, |_| true, true)
+        .or_else(|| find_similar_sheet(claims, scope, date, is_overwritten, false))
+}
+
+/// Returns the sheet that shares most lines with the file, and at least three quarters of each one's. It considers the lines
+/// that were booked from `date` on, and whose source passes `is_candidate`.
+fn find_similar_sheet<'a>(
+    claims: &Claims<'a>,
+    scope: &Scope,
+    date: Date,
+    is_candidate: impl Fn(&RowSource) -> bool,
+    has_quantity: bool,
+) -> Option<&'a str> {
+    let get_key = |line: &Line| hash_goods(line, has_quantity);
     let mut row_counts = FxHashMap::<_, usize>::default();
     claims.rows.iter().for_each(|row| *row_counts.entry(get_key(&row.line)).or_default() += 1);
     let mut keys_by_sheet = FxHashMap::<_, Vec<_>>::default();
     for booked in claims.history.lines.iter().filter(|it| it.is_standing() && date <= it.submission.date) {
-        if let Some(sheet) = booked.sheet.filter(|_| booked.source.is_some_and(|it| it.has_columns_of(scope.file))) {
+        if let Some(sheet) =
+            booked.sheet.filter(|_| booked.source.is_some_and(|it| it.has_columns_of(scope.file) && is_candidate(it)))
+        {
             keys_by_sheet.entry(sheet).or_default().push(get_key(&booked.line));
         }
     }

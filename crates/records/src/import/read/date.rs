@@ -1,6 +1,6 @@
 //! Dates as spreadsheets format them. An ambiguous order of day and month is an error, never a guess.
 
-use chrono::{Month, Months, NaiveDate, NaiveTime, Timelike, Weekday};
+use chrono::{Datelike, Month, Months, NaiveDate, NaiveTime, Timelike, Weekday};
 use slotledger_ledger::Date;
 
 use super::words::normalize_key;
@@ -151,6 +151,18 @@ pub(crate) fn parse_expiry(text: &str, date_order: Option<DateOrder>) -> Result<
     };
     let last_day = first_day.and_then(|day| convert_date(day.checked_add_months(Months::new(1))?.pred_opt()?));
     last_day.map_or_else(|| parse_date(text, date_order), Ok)
+}
+
+/// Returns whether `text` is a date like `25/01/2027`, which a spreadsheet with the other order leaves as text.
+pub(crate) fn has_only_one_order(text: &str) -> bool {
+    let orders = [DateOrder::DayFirst, DateOrder::MonthFirst];
+    orders.into_iter().filter(|&order| parse_date(text, Some(order)).is_ok()).count() == 1
+}
+
+/// Returns whether the date in `text` gives another date if its day and month are swapped.
+pub(crate) fn may_be_swapped(text: &str) -> bool {
+    let date = parse_date(text, None).ok().and_then(|date| NaiveDate::from_epoch_days(date.to_epoch_days().into()));
+    date.is_some_and(|date| date.day() <= 12 && date.day() != date.month())
 }
 
 /// Returns the order that a header cell such as `Date (dd/mm/yyyy)` states.

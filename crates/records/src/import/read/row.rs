@@ -12,6 +12,8 @@ pub(crate) struct Row {
     pub record: StringRecord,
     /// The cells that a worksheet stores as numbers. Their decimal mark is a point in every locale.
     pub number_indexes: Vec<usize>,
+    /// The cells that a worksheet stores as dates.
+    pub date_indexes: Vec<usize>,
     /// Whether the worksheet hides the row, or a filter does.
     pub is_hidden: bool,
     /// Whether its worksheet has a conditional format that strikes out cells.

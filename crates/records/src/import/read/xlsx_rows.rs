@@ -85,6 +85,9 @@ pub(crate) fn read_rows(bytes: &[u8], messages: &mut Messages) -> Result<Vec<Row
         if matches!(cell.value, DataRef::Float(_)) {
             row.number_indexes.push(cell_index);
         }
+        if matches!(cell.value, DataRef::DateTime(_) | DataRef::DateTimeIso(_)) {
+            row.date_indexes.push(cell_index);
+        }
         let is_hidden = sheet_display.hidden_columns.iter().any(|numbers| numbers.contains(&(cell_index + 1)));
         let displays = display.into_iter().chain(is_hidden.then_some(CellDisplay::HiddenColumn));
         let displays =
