@@ -24,3 +24,14 @@ requests needs fewer transfers than there are depots.
 A depot that was out of an item still has too low a mean. The ledger cannot tell a day without demand from a day without stock, so the depot must file a request.
 No estimate from the ledger can fix that. Take a depot that issues its 5,000 l to a clinic over five days, and then has none for 25. In one run the clinic needs 1,000 l a day, and in the other it has drawn its month's supply.
 The entries and the stock of every day are equal, and the true needs are 30,000 and 5,000 l. Omitting the empty days is wrong in the second run by as much as the plain mean is in the first. It was built once, and removed for that reason.
+
+A script outside the product compared three estimates for a depot that starts with 5,000 l and gets its shortage every 30 days, for six months. Each cell has the first delivery and the unmet need, in litres.
+
+| True use | Plain mean | Mean of the stocked days | The same, but at most twice the plain mean |
+|---|---|---|---|
+| 1,000 l a day | 5,000 and 150,000 | 30,000 and 25,000 | 10,000 and 55,000 |
+| 5,000 l a month, in five days | 5,000 and 0 | 30,000 and 0 | 10,000 and 0 |
+| 5,000 l once | 5,000 and 0 | 150,000 and 0 | 10,000 and 0 |
+
+The plain mean never learns the first use, whereas the limited one reaches it with the third delivery. But that doubles the first delivery in the other two cases, so it trades one wrong figure for another.
+It was not built. It needs each day's stock, which `daily_issues` could give by also summing the other movements.
