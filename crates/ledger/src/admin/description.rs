@@ -63,7 +63,7 @@ impl Describer<'_> {
                 "card {card} may collect its full allowance of {} again in the period of {date}",
                 self.name_item(item)
             ),
-            Operation::SuspendCard { card } => format!("card {card} is suspended"),
+            Operation::SuspendCard { card, .. } => format!("card {card} is suspended"),
             Operation::RecallLot { item, lot } => format!("no depot may issue lot {lot} of {}", self.name_item(item)),
             Operation::ReleaseLot { item, lot } => {
                 format!("depots may issue lot {lot} of {} again", self.name_item(item))

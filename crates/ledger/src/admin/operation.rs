@@ -225,11 +225,13 @@ pub enum Operation {
         charge: Option<(u64, Collection)>,
     },
     /// Suspends the household that holds `card`, and is rejected if a supervisor has replaced that card, which may have
-    /// been the officers' purpose. It needs rule version 5.
+    /// been the officers' purpose, or has moved persons from or to it. It needs rule version 5.
     #[strum(serialize = "register_households")]
     SuspendCard {
         /// The household's present card.
         card: Card,
+        /// [`crate::AdminView::change_count`] at the proposal.
+        change_count: u64,
     },
     /// An [`Operation::UndoDepots`] of one depot's entries from `first_sequence` on. It needs rule version 5.
     #[strum(serialize = "undo_depots")]
@@ -335,7 +337,7 @@ impl Operation {
     pub fn to_unconditional(&self) -> Self {
         match self.clone() {
             Self::RestoreDatedAllowance { card, item, .. } => Self::RestoreAllowance { card, item },
-            Self::SuspendCard { card } => Self::Update(Update::RegisterHouseholds {
+            Self::SuspendCard { card, .. } => Self::Update(Update::RegisterHouseholds {
                 card,
                 size: Some(0),
                 home_depot: None,
@@ -373,7 +375,7 @@ impl Operation {
     pub fn list_suspended_cards(&self) -> Vec<Card> {
         match self {
             Self::RegisterHouseholds(lines) => lines.iter().filter(|it| it.size == 0).map(|it| it.card).collect(),
-            Self::Update(Update::RegisterHouseholds { card, size: Some(0), .. }) | Self::SuspendCard { card } => {
+            Self::Update(Update::RegisterHouseholds { card, size: Some(0), .. }) | Self::SuspendCard { card, .. } => {
                 vec![*card]
             }
             _ => Vec::new(),

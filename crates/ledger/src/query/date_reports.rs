@@ -6,7 +6,7 @@ use slotledger_crypto::NodeIndex;
 
 use crate::{
     Date, DateReport, EncodedEntry, Entry, Ledger,
-    state::{CalendarRecord, DateRecord},
+    state::{CalendarRecord, DateRecord, FormerUtcOffset},
 };
 
 /// The members' reports about the ledger's date.
@@ -43,6 +43,16 @@ impl Ledger {
     /// block itself may still change it.
     pub fn get_next_block_date(&self) -> Date {
         if self.has_date_record() { self.create_executor().apply_deferred_date() } else { self.date() }
+    }
+
+    /// Returns the valley's date at `unix_ms`. A scheduled change of the offset applies at midnight, and does not return to
+    /// the previous date.
+    pub fn get_local_date(&self, unix_ms: u64) -> Date {
+        let local_date = self.catalog().utc_offset.get_date(unix_ms);
+        match self.state.get(()) {
+            Some(FormerUtcOffset { date, utc_offset }) => local_date.max(utc_offset.get_date(unix_ms).min(date)),
+            None => local_date,
+        }
     }
 
     /// Returns the reports. Before rule version 4 they are all of later dates, so no date is confirmed.

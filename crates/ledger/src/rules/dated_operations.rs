@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     AdminError, Catalog, Date, ItemIndex, ItemUpdate, Operation, OperationResult, Proposal, RecipientIndex, Update,
-    state::{AppliedProposal, RescheduledProposal, ScheduledProposal, Setting, SettingValue},
+    state::{AppliedProposal, FormerUtcOffset, RescheduledProposal, ScheduledProposal, Setting, SettingValue},
 };
 
 impl Executor<'_> {
@@ -40,6 +40,10 @@ impl Executor<'_> {
         }
         if self.has_version_5_rules() {
             self.drop_outdated_admissions(&proposal);
+            if let Some(date) = proposal.get_effective_date().filter(|_| catalog.utc_offset != self.catalog.utc_offset)
+            {
+                self.transaction.put((), &FormerUtcOffset { date, utc_offset: catalog.utc_offset });
+            }
         }
         let changes_households = snapshot.is_some_and(|it| self.record_household_changes(proposal.nonce, it));
         if !is_dated && let Operation::UndoDepots { depots, since } = &proposal.operation {

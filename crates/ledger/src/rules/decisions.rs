@@ -3,7 +3,7 @@
 use super::{Executor, authorization::RETAINED_RESULT_COUNT};
 use crate::{
     AdminError, Bundle, Card, Date, Item, ItemUpdate, Operation, Proposal, Publication, Update,
-    state::{Decision, ScheduledProposal, SignedBasis, Subject},
+    state::{Decision, LastMove, ScheduledProposal, SignedBasis, Subject},
 };
 
 fn create_outdated_error(cause: String) -> AdminError {
@@ -97,19 +97,13 @@ impl Executor<'_> {
             (Operation::RestoreAllowance { item, .. }, Some(date)) if self.has_version_5_rules() => {
                 self.check_period_current(item, date)
             }
-            (&Operation::SuspendCard { card }, _) => {
-                match self.find_card_id(card).and_then(|id| self.iter_replacements(id).last()) {
-                    Some((new_card, ..)) => Err(create_outdated_error(format!(
-                        "card {card} has since been replaced by card {}, and is blocked",
-                        self.get_card(new_card)
-                    ))),
-                    None => match self.find_first_card(card).and_then(|(_, it)| self.find_merge_target(&it)) {
-                        Some(target) if self.has_version_5_rules() => Err(create_outdated_error(format!(
-                            "the household of card {card} has since merged into that of card {target}"
-                        ))),
-                        _ => Ok(()),
-                    },
-                }
+            (&Operation::SuspendCard { card, change_count }, _) => {
+                self.find_household_change(card, change_count).map_or(Ok(()), |cause| Err(create_outdated_error(cause)))
+            }
+            (&Operation::Update(Update::RegisterHouseholds { card, size: Some(1..), is_existing: false, .. }), _)
+                if self.has_version_5_rules() && self.is_replacement_card(card) =>
+            {
+                Err(create_outdated_error(format!("card {card} has since replaced the card of a registered household")))
             }
             (operation, _) => match self.transaction.get::<SignedBasis>(proposal.nonce) {
                 Some(basis) if self.find_assumed_basis(operation).is_some_and(|it| it != basis) => Err(
@@ -118,6 +112,30 @@ impl Executor<'_> {
                 _ => Ok(()),
             },
         }
+    }
+
+    /// Describes why `card` no longer stands for the persons that it had when there were `change_count` changes.
+    fn find_household_change(&self, card: Card, change_count: u64) -> Option<String> {
+        if let Some((new_card, ..)) = self.iter_replacements(self.find_card_id(card)?).last() {
+            return Some(format!(
+                "card {card} has since been replaced by card {}, and is blocked",
+                self.get_card(new_card)
+            ));
+        }
+        let (first_card, household) = self.find_first_card(card)?;
+        if let Some(target) = self.find_merge_target(&household) {
+            return Some(format!("the household of card {card} has since merged into that of card {target}"));
+        }
+        let has_moved = self.transaction.get(first_card).is_some_and(|LastMove { id, .. }| id >= change_count);
+        has_moved.then(|| format!("persons have since left or joined card {card}"))
+    }
+
+    /// Returns whether a registered household has got `card` in place of another.
+    fn is_replacement_card(&self, card: Card) -> bool {
+        self.find_card_id(card).is_some_and(|id| {
+            let household = self.get_household(self.find_current_card(id));
+            household.is_some_and(|it| it.is_registered() && it.first_card.is_some_and(|first_card| first_card != id))
+        })
     }
 
     /// If `operation` sets a limit without stating its basis, returns the item's, which its description shows.
@@ -205,7 +223,7 @@ impl Executor<'_> {
             },
             Operation::Update(Update::RegisterHouseholds { card, .. } | Update::ResizeHousehold { card, .. })
             | Operation::ClearHomeDepot { card }
-            | Operation::SuspendCard { card }
+            | Operation::SuspendCard { card, .. }
             | Operation::RestoreCard { card } => vec![Subject::Household(get_first_card(*card))],
             Operation::RestoreAllowance { card, item } | Operation::RestoreDatedAllowance { card, item, .. } => {
                 vec![Subject::Allowance(get_first_card(*card), get_item_code(item))]

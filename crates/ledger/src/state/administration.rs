@@ -41,6 +41,14 @@ pub(crate) struct UndoneEntries(pub Vec<std::ops::Range<u64>>);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct DroppedUndoing;
 
+/// The offset under which `date` began, before an operation that was scheduled for that date replaced it. It exists from
+/// rule version 5.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct FormerUtcOffset {
+    pub date: crate::Date,
+    pub utc_offset: crate::UtcOffset,
+}
+
 /// It exists while a scheduled change of the members is due, and waits for a quorum of the resulting committee.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct LivenessCheck {

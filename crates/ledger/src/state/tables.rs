@@ -139,4 +139,5 @@ define_tables! {
     EvictedScans: NodeIndex,
     ExtraLotCount: NodeIndex,
     RestoredHandovers: (NodeIndex, u64),
+    FormerUtcOffset: (),
 }

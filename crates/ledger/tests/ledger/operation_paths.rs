@@ -269,9 +269,13 @@ fn late_approval_of_a_dated_restoration_of_release_0_4_0_is_rejected() {
 fn suspension_of_a_lost_card_spares_its_replacement() {
     for path in [Path::Radio, Path::File, Path::Schedule] {
         let mut fixture = create_used_ledger();
-        let results = fixture.decide_later(path, &[Operation::SuspendCard { card: Card::Number(3) }], |fixture| {
-            fixture.assert_applied(1, json!({"kind": "replace_card", "household": 3, "new_card": 33}));
-        });
+        let results = fixture.decide_later(
+            path,
+            &[Operation::SuspendCard { card: Card::Number(3), change_count: 0 }],
+            |fixture| {
+                fixture.assert_applied(1, json!({"kind": "replace_card", "household": 3, "new_card": 33}));
+            },
+        );
         assert_eq!(results, [false], "{path:?}");
         fixture.assert_applied(1, create_issue(33, 100));
     }
@@ -282,7 +286,7 @@ fn further_operation_is_dropped_with_the_first() {
     for path in [Path::Radio, Path::File, Path::Schedule] {
         let mut fixture = create_used_ledger();
         let rename = parse_operation(json!({"set_depot_name": {"depot": 2, "name": "Quarry"}}));
-        let operations = [Operation::SuspendCard { card: Card::Number(3) }, rename];
+        let operations = [Operation::SuspendCard { card: Card::Number(3), change_count: 0 }, rename];
         assert_eq!(fixture.clone().decide_later(path, &operations, |_| {}), [true, true], "{path:?}");
         let results = fixture.decide_later(path, &operations, |fixture| {
             fixture.assert_applied(1, json!({"kind": "replace_card", "household": 3, "new_card": 33}));

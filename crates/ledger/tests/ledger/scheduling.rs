@@ -460,3 +460,15 @@ fn each_irreversible_operation_needs_the_officers_consent() {
         assert_eq!(fixture.ledger.get_admin_view().scheduled.len(), 1);
     }
 }
+
+#[test]
+fn scheduled_utc_offset_does_not_return_to_the_previous_date() {
+    const HOUR_MS: u64 = 3_600_000;
+    let mut fixture = Fixture::new();
+    let midnight_ms = fixture.ledger.catalog().utc_offset.get_midnight_unix_ms(fixture.get_date(1));
+    fixture.schedule_operation(1, json!({"update": {"set_utc_offset": {"utc_offset": "-01:00"}}}));
+    fixture.advance_days(1);
+    let times_ms = [midnight_ms - 1, midnight_ms, midnight_ms + 25 * HOUR_MS - 1, midnight_ms + 25 * HOUR_MS];
+    let expected_dates = [0, 1, 1, 2].map(|day_index| fixture.get_date(day_index));
+    assert_eq!(times_ms.map(|unix_ms| fixture.ledger.get_local_date(unix_ms)), expected_dates);
+}

@@ -394,7 +394,7 @@ fn get_card(operation: &Operation) -> Option<Card> {
         }
         Operation::RestoreAllowance { card, .. }
         | Operation::RestoreDatedAllowance { card, .. }
-        | Operation::SuspendCard { card }
+        | Operation::SuspendCard { card, .. }
         | Operation::RestoreCard { card }
         | Operation::Update(Update::RegisterHouseholds { card, .. } | Update::ResizeHousehold { card, .. })
         | Operation::ClearHomeDepot { card } => Some(*card),

@@ -349,7 +349,7 @@ impl Comparison<'_> {
     }
 
     fn get_date(&self, unix_ms: u64) -> Date {
-        self.view.ledger.catalog().utc_offset.get_date(unix_ms)
+        self.view.ledger.get_local_date(unix_ms)
     }
 
     /// Returns why an entry that is not among `events` may have recorded `event`.

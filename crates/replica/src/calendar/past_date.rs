@@ -24,7 +24,7 @@ impl Calendar {
             Some(unix_ms) => vec![unix_ms],
             None => vec![clock.unix_ms, check.created_unix_ms.saturating_add(age_ms)],
         };
-        let get_date = |unix_ms| ledger.catalog().utc_offset.get_date(unix_ms);
+        let get_date = |unix_ms| ledger.get_local_date(unix_ms);
         let current_times_ms = times_ms.into_iter().filter(|&unix_ms| get_date(unix_ms) == today);
         let dates = BTreeSet::from_iter(current_times_ms.map(|unix_ms| get_date(unix_ms.saturating_sub(age_ms))));
         match dates.first() {

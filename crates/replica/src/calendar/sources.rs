@@ -57,7 +57,7 @@ impl Reading {
 
     /// Returns the local date that the clock shows at `time_us`.
     fn get_shown_date(self, ledger: &Ledger, time_us: i64) -> Date {
-        ledger.catalog().utc_offset.get_date(self.unix_ms.saturating_add_signed((time_us - self.monotonic_us) / 1000))
+        ledger.get_local_date(self.unix_ms.saturating_add_signed((time_us - self.monotonic_us) / 1000))
     }
 
     /// Returns the date at `time_us`, or `None` if the clock is evidently wrong. A ledger may be founded ahead of its

@@ -60,7 +60,7 @@ pub fn build_operation(
         Change::SetHousehold { card, size: Some(0), home_depot: None }
             if !is_scheduled && fetch_registered_household(client, card)?.is_some_and(|it| it.card == card) =>
         {
-            select_supported(Operation::SuspendCard { card })
+            select_supported(Operation::SuspendCard { card, change_count: view.change_count })
         }
         Change::SetItem { file } => read_item_change(&file, &catalog)?,
         Change::SetRation { item, limit: None, period_days: None, period_months: None, per: None } => {
