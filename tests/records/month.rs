@@ -1,5 +1,5 @@
-//! A cooperative's month, through the documented commands and API only. It meets one question for each stocktake and no
-//! other. Every expected figure is computed from the inputs.
+//! A cooperative's month, through the documented commands and API only. It meets one question for each stocktake, one for
+//! each depot's layout with a title, and no other. Every expected figure is computed from the inputs.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
@@ -78,7 +78,8 @@ fn a_cooperative_runs_a_month_and_accounts_for_every_unit() {
     count_on_a_sheet(&valley);
     count_through_the_api(&valley);
     book_documents_in_the_next_month(&valley);
-    let questions = valley.questions.lock().unwrap().clone();
+    let mut questions = valley.questions.lock().unwrap().clone();
+    assert!(questions.drain(..DEPOT_COUNT).all(|question| question.contains("\"Goods received\" on line 1")));
     assert!(matches!(&questions[..], [question] if question.contains("--has-unbooked-documents")), "{questions:#?}");
 
     // The archive is Ford's, so the other depots' submitters come from the blocks and not from their nodes.
@@ -100,7 +101,9 @@ fn receive_and_distribute(valley: &Deployment, depot: usize) {
         DEPOT_NAMES[depot]
     );
     let file_name = format!("{depot}/deliveries.csv");
-    let summary = expect_success(valley.import_file(depot, CLERK, &file_name, &deliveries));
+    expect_failure(valley.import_file(depot, CLERK, &file_name, &deliveries), "which is a title");
+    let summary =
+        expect_success(valley.run_command(depot, CLERK, &format!("import {file_name} --source-by name --ignore-text")));
     assert!(summary.starts_with("5 applied, 0 imported earlier"), "{summary}");
     let summary = expect_success(valley.run_command(depot, CLERK, &format!("import {file_name}")));
     assert!(summary.starts_with("0 applied, 5 imported earlier"), "{summary}");

@@ -63,7 +63,10 @@ impl Story {
         let register = "\u{feff}Household register;;\r\n\r\nName;Card Number;Size\r\n#name;#id;#affected\r\n\
                         Amina;0017;4\r\nBao; 18 ;2\r\nChen;71;1\r\n;;\r\n";
         self.cluster.write_file("register.csv", register);
-        expect_failure(self.cluster.run_command_line(0, "import register.csv --ignore-column Name"), "--proposal");
+        expect_failure(
+            self.cluster.run_command_line(0, "import register.csv --ignore-column Name --ignore-text"),
+            "--proposal",
+        );
         expect_success(self.cluster.run_command_line(0, "import register.csv --proposal register.json"));
         self.cluster.authorize_proposal("register");
         expect_rejected(

@@ -118,7 +118,7 @@ fn proposal_is_decided_once_by_radio_or_by_file() {
 #[test]
 fn proposal_is_rejected_once_what_it_assumed_has_changed() {
     let register = json!({"register_households": [{"card": 1, "size": 2}, {"card": 2, "size": 2}]});
-    let resize = |card: u64| json!({"update": {"register_households": {"card": card, "size": 3}}});
+    let resize = |card: u64| json!({"update": {"register_households": {"card": card, "size": 3, "is_existing": true}}});
     for (pending, applied, expected) in [
         (create_ration_change("rice", 60), create_ration_change("RICE", 70), "same setting"),
         (resize(1), resize(7), "same setting"),

@@ -108,7 +108,7 @@ fn list_operations(ledger: &Ledger) -> Vec<Operation> {
         json!({"undo_depots": {"depots": [1], "since": today}}),
         json!({"undo_entries": {"depot": 1, "first_sequence": 0}}),
         json!({"restore_card": {"card": 2}}),
-        json!({"suspend_card": {"card": 3}}),
+        json!({"suspend_card": {"card": 3, "change_count": 0}}),
         json!({"clear_home_depot": {"card": 3}}),
         json!({"set_depot_name": {"depot": 2, "name": "Quarry"}}),
         json!({"set_late_issues": null}),

@@ -198,9 +198,11 @@ impl Model {
                 self.stock.move_all(Depot(from), Depot(to))?;
                 self.operation_moves.append(&mut self.stock.moves);
             }
-            Operation::Update(Update::RegisterHouseholds { card, size, home_depot, .. }) => {
+            Operation::Update(Update::RegisterHouseholds { card, size, home_depot, is_existing, .. }) => {
                 let index = self.ensure_household(card);
                 let household = &mut self.households[index];
+                let is_replacement = household.size.is_some() && household.cards[0].0 != card;
+                require(is_existing || size.unwrap_or(0) == 0 || !is_replacement)?;
                 let old_size = household.size;
                 size.map_or(household.size.map(drop), |size| household.set_size(size, nonce))?;
                 household.set_home_depot(home_depot.or(household.home_depot), self.date);
