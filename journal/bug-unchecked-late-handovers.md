@@ -11,6 +11,10 @@
 **What remains.** The depot is silent for over three months, and the period's length changes or the household moves in or after that period. Keeping every move while any depot is silent would stretch the limit of 32 changes per family over a year in the whole valley.
 The expected failure is `handover_that_is_booked_months_after_a_change_of_the_period_is_checked`.
 
+**Failed.** Keeping the awaited collections valid across a change of the period made that test pass, but the check then uses the new periods for old dates.
+After 30 days had become 60, a household with one ration in each of two former periods had the second one deducted. `handover_within_its_former_period_is_not_deducted_after_the_period_has_doubled` guards against that. A fix needs the former periods in the state.
+For the same reason, such a handover is marked as over the allowance beside `unchecked_allowance`, although nothing is deducted.
+
 **Cost.** The households of a depot that never returns keep up to a year of collections, instead of one or two periods. One date for each household that has moved.
 
 ## A registration that a wrong date applied

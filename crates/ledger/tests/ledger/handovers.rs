@@ -625,3 +625,17 @@ fn handover_that_is_booked_months_after_a_change_of_the_period_is_checked() {
         "known bug: a handover is not checked after a change of the period"
     );
 }
+
+#[test]
+fn handover_within_its_former_period_is_not_deducted_after_the_period_has_doubled() {
+    let mut valley = create_valley();
+    valley.enable_offline_counter("any_depot");
+    (0..29).for_each(|_| valley.fixture.advance_days(1));
+    valley.queue_offline_issue(30, create_issue(2, 100));
+    valley.apply_request(OTHER_DEPOT, create_issue(2, 100));
+    advance_days_without_home(&mut valley, 30..=240);
+    let update = json!({"item": "rice", "household_limit": 100, "period_days": 60});
+    valley.fixture.apply_operation(json!({"update": {"set_ration": update}}));
+    valley.commit_queue(HOME_DEPOT);
+    assert_eq!(valley.fixture.get_rice_allowance(2).remaining, 200);
+}
