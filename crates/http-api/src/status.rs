@@ -117,7 +117,7 @@ pub struct CoreStatus {
     pub heard_nodes: Vec<NodeIndex>,
     /// The time since the last commit, or since the boot.
     pub commit_age_us: i64,
-    /// The number of accepted entries that are not committed.
+    /// The number of accepted entries that are not committed at `height`.
     pub pending_count: usize,
     /// Whether frames arrive out of schedule at a rate that suggests jamming.
     pub is_jamming_suspected: bool,

@@ -33,6 +33,8 @@ pub(crate) fn collect_status(shared: &Shared, min_height: u64) -> NodeStatus {
             (state, describe_core(status), radio)
         }
     };
+    // The core commits before the view does, and a client that waits for an empty queue then reads at the view's height.
+    let core = CoreStatus { pending_count: core.pending_count.max(view.pending_count), ..core };
     let stale_reason = view.get_stale_reason().or(lag_reason).map(|reason| reason.to_string());
     let stale_reason = stale_reason.or(check_min_height(ledger.height(), min_height).err());
     let clock = shared.read_clock();

@@ -91,6 +91,17 @@ impl WriteBatch {
             && self.diverged_height.is_none()
     }
 
+    /// Returns the number of pending submissions to which the batch gives a result.
+    pub(crate) fn count_resolved_submissions(&self) -> usize {
+        let count_tickets = |step: &ChainStep| match step {
+            ChainStep::Commit(commit) => {
+                commit.own_entries.iter().filter(|own| own.ticket.is_some()).count() + commit.unknown_tickets.len()
+            }
+            ChainStep::Install(installation) => installation.unknown_tickets.len(),
+        };
+        self.abandoned_tickets.len() + self.chain_steps.iter().map(count_tickets).sum::<usize>()
+    }
+
     /// Moves the vote record, if there is one, to a batch that is synced after this one. Only the core waits for that.
     pub fn split_vote_record(&mut self) -> Option<Self> {
         let vote_record = Some(self.vote_record.take()?);

@@ -7,7 +7,7 @@ use slotledger_crypto::{NodeIndex, PublicKey};
 use slotledger_ledger::{Date, Ledger, RULE_VERSION};
 
 use crate::batch::{ChainStep, WriteBatch};
-use crate::records::Gap;
+use crate::records::{Gap, SubmissionState};
 use crate::store::Store;
 
 /// Why a node's ledger may be arbitrarily far behind.
@@ -57,6 +57,8 @@ pub struct View {
     pub is_recovered: bool,
     /// The highest ticket of a submission on disk.
     pub last_ticket: SubmissionNumber,
+    /// The number of submissions on disk that have no result at the height of `ledger`.
+    pub pending_count: usize,
     /// The highest ticket of a withdrawal that has reached the disk since the boot.
     pub last_withdrawal_ticket: Option<SubmissionNumber>,
     /// Whether another process with this depot's key has booted since the recovery point.
@@ -89,6 +91,7 @@ impl View {
             gaps: store.get_gaps()?,
             is_recovered: false,
             last_ticket: store.get_last_ticket()?,
+            pending_count: store.get_pending_submissions()?.len(),
             last_withdrawal_ticket: None,
             is_superseded: false,
             is_link_key_missing: false,
@@ -101,12 +104,18 @@ impl View {
 
     /// Returns whether `batch` changes anything that a client can see.
     pub fn is_changed_by(batch: &WriteBatch) -> bool {
-        batch.ledger.is_some() || batch.is_recovered || !batch.submissions.is_empty() || batch.diverged_height.is_some()
+        batch.ledger.is_some()
+            || batch.is_recovered
+            || !batch.abandoned_tickets.is_empty()
+            || !batch.submissions.is_empty()
+            || batch.diverged_height.is_some()
     }
 
     /// Follows `batch`, which must be durable.
     pub fn apply_batch(&mut self, batch: WriteBatch) {
         self.is_recovered |= batch.is_recovered;
+        let new_count = batch.submissions.iter().filter(|it| it.state == SubmissionState::Pending).count();
+        self.pending_count = (self.pending_count + new_count).saturating_sub(batch.count_resolved_submissions());
         for step in &batch.chain_steps {
             match step {
                 ChainStep::Commit(commit) => self.is_superseded = self.is_recovered && !commit.is_last_sender,

@@ -198,3 +198,16 @@ fn offline_handover_keeps_its_paper_mark_after_two_lost_disks() {
     let reply = cluster.nodes[0].send_get("/v1/entries/scan?wait_s=180").json;
     assert_eq!([&reply["outcome"], &reply["handover"]["code"]], ["applied", "already_given"]);
 }
+
+#[test]
+fn status_without_pending_entries_has_the_height_of_the_last_one() {
+    let cluster = Cluster::start(get_today());
+    for id in (0..10).map(|number| format!("scan-{number}")) {
+        cluster.submit_issue(&id, 1, 0, None);
+        // The core leads the disk by one sync, so any sleep would miss the difference.
+        let mut statuses = std::iter::repeat_with(|| cluster.nodes[0].send_get("/v1/status").json);
+        let status = statuses.find(|status| status["pending_count"] == 0).unwrap();
+        let height = cluster.commit_issue(&id, 1, None)["height"].as_u64();
+        assert!(status["height"].as_u64() >= height, "{id} has committed at {height:?}, after {}", status["height"]);
+    }
+}
