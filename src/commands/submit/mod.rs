@@ -82,7 +82,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if get_bound_depot(&id).is_none() && !arguments.first_try && is_new_id()? {
         bail!(
             "id {id:?} is new to this node and names no depot, so another depot may have applied it; if it was never \
-             sent elsewhere, use --id {:?} or add --first-try",
+             sent before, use --id {:?} or add --first-try",
             client.create_id(&id)?
         );
     }
