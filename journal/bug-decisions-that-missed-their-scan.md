@@ -12,7 +12,6 @@
 | A row was booked beside a scan from a phone with a wrong date | Only the device's date and the commit's were compared | So is every date on which the scan waited | `tally_row_is_compared_with_the_dates_on_which_a_scan_waited_*` |
 | A row could not correct its scan's lot, so a recall missed the household | Only dates and quantities were compared | So are the booked lots | `tally_row_may_replace_a_scan_that_has_booked_another_lot` |
 
-**What remains.** The ledger can still reject a marked scan, as after a move or a suspension. Its verdict then says to book the tally row, but nothing books the goods by itself, since a late issue needs a supervisor and the officers' permission.
-The expected failure is `scan_that_was_given_on_paper_is_booked_although_its_household_has_moved`.
+A marked scan that the ledger rejects has [its own page](bug-rejected-scan-lost-its-paper-handover.md).
 
 The node does not reverse a scan whose lot expired while its block was locked. Its goods may have left on paper without a mark, and its tally row may have been cancelled as booked.

@@ -49,6 +49,15 @@ A copy of both directories of a stopped node has the same bytes as a backup that
 With the offline counter, the node gives them up, and `waiting_scan_survives_a_copy_of_the_key_directory` is the expected failure. Without it, the node keeps them, and that is
 `backup_of_both_directories_does_not_hand_over_a_scan_that_was_marked_since`. Either choice fails one history. Booking the scan without a verdict fails the first, and also uses up the household's allowance.
 
+A second model has checked this. It holds for a copy of both directories, but not as it stands for a copied key directory beside the *original* data directory, whose files keep their identity.
+The attempt for that case was a design, and was not built: at a clean stop, the node writes a new file into the data directory, with that file's own `FileId` and the content of `node.offline`. The next boot deletes it,
+and trusts a copied record if the file is the original and the contents are equal. That resists a backup that is written over the existing files. It fails on this pair of histories:
+
+1. The node stops with a waiting scan, and the key's directory is copied.
+2. The node stops, the key's directory is backed up, and the data directory is moved aside while a copy of it runs. The scan is withdrawn and its household is served offline. The operator then moves the data directory back and restores the backup.
+
+Nothing touches the original data directory in either, so bytes and file identities are the same. Any rule that keeps the scan in the first history gives a second ration in the second, whereas giving it up costs one new scan.
+
 ## Handovers that only a device has
 
 | Case | The correct history that gives the node the same inputs | Expected failure |

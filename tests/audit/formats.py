@@ -115,6 +115,11 @@ def is_issue(entry: Json) -> bool:
     return entry["kind"] in ("issue", "basket")
 
 
+def is_paper_issue(entry: Json) -> bool:
+    """Return whether a node has submitted `entry` for a rejected scan. The workload dates no issue itself."""
+    return is_issue(entry) and "occurred_on" in entry and "offline_tag" not in entry
+
+
 def get_content(entry: Json) -> Content:
     """Return the fields that identify a request or a block's entry, apart from its id."""
     return json.dumps({name: entry[name] for name in CONTENT_FIELDS if name in entry}, sort_keys=True)

@@ -1,5 +1,6 @@
 """Indexes a record by block, by submission and by fault, for the checks."""
 
+import json
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -175,6 +176,17 @@ class History:
             elif exchange.body is not None and "target_id" in exchange.body:
                 decisions[exchange.node, exchange.body["target_id"]].append(exchange)
         return dict(decisions)
+
+    @cached_property
+    def paper_marks(self) -> dict[tuple[int, int], list[Exchange]]:
+        """By depot and card, the marks that a node may have stored. Each may cover an earlier waiting scan too."""
+        marks: dict[tuple[int, int], list[Exchange]] = defaultdict(list)
+        for (depot, scan_id), decisions in self.decisions.items():
+            if (scan := self.submissions.get((depot, scan_id))) is not None:
+                stored = (each for each in decisions if each.is_success() or each.is_unanswered())
+                card = json.loads(scan.content).get("household")
+                marks[depot, card] += [each for each in stored if each.path.endswith("/given")]
+        return dict(marks)
 
     def is_disk_lost_between(self, node: int, start_s: float, end_s: float) -> bool:
         """Return whether `node` may have lost, by `end_s`, what it wrote after `start_s`."""

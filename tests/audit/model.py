@@ -12,7 +12,7 @@ from datetime import date
 from typing import TypeVar
 
 from .approvals import PendingProposals
-from .formats import Json
+from .formats import Json, is_paper_issue
 from .history import SYSTEM_KINDS, History
 from .office import ModelOffice, StockRequest, Waybill
 from .registration import ModelRegister
@@ -119,7 +119,7 @@ class ModelLedger:
             self.stock[depot, item] += change
         if effect.household is not None:
             self.charge_household(effect.household, entry, position)
-        if entry["kind"] == "late_issue":
+        if entry["kind"] == "late_issue" or is_paper_issue(entry):
             self.register.late_issues.add(position)
         self.reversible_effects[position] = effect
         return "applied"
@@ -129,7 +129,7 @@ class ModelLedger:
         register.issued_items.update(goods)
         if "offline_tag" in entry:
             register.charge_past_issue((household, None), position, goods)
-        elif entry["kind"] != "late_issue":
+        elif entry["kind"] != "late_issue" and not is_paper_issue(entry):
             register.add_issue((household, None), position, goods)
         elif register.rule_version >= 5:
             stage = register.find_late_stage(household, entry.get("earlier_move_count", 0))
@@ -208,6 +208,8 @@ class ModelLedger:
     def execute_withdrawal(self, entry: Json, position: tuple[int, int]) -> Effect | None:
         goods = get_goods(entry)
         effect = Effect(negate_counts(goods))
+        # The model lacks the policy for late issues, which decides about a paper issue that breaks a rule.
+        is_permitted = is_paper_issue(entry) and entry["outcome"] == "applied"
         if "household" in entry:
             effect.household = household = self.get_household(entry["household"])
             is_over_limit = any(
@@ -216,11 +218,10 @@ class ModelLedger:
             )
             is_blocked = self.register.get_size(household) == 0 or entry["household"] in self.replaced_cards
             is_blocked |= self.is_home_only and self.is_barred_by_home(entry)
-            if entry["kind"] != "late_issue" and (is_over_limit or is_blocked):
+            if entry["kind"] != "late_issue" and not is_permitted and (is_over_limit or is_blocked):
                 return None
-        if not all(self.is_usable(entry["depot"], item) for item in goods) or not self.has_stock_for(
-            entry["depot"], effect
-        ):
+        is_usable = is_permitted or all(self.is_usable(entry["depot"], item) for item in goods)
+        if not is_usable or not self.has_stock_for(entry["depot"], effect):
             return None
         if entry["kind"] == "transfer":
             self.waybills[position] = Waybill(entry["depot"], entry["counterparty"], goods)

@@ -4,7 +4,7 @@ import json
 from collections import Counter, defaultdict
 from math import inf
 
-from .formats import ENTRIES_PATH, MOVEMENTS_PATH, Content, Exchange, get_content, is_issue
+from .formats import ENTRIES_PATH, MOVEMENTS_PATH, Content, Exchange, get_content, is_issue, is_paper_issue
 from .history import History, Observations, Submission, is_valid_post
 
 FINAL_STATUSES = ("committed", "unknown")
@@ -33,8 +33,17 @@ def check_single_application(history: History) -> Observations:
     for post in history.posts:
         if post.body is not None and is_valid_post(post) and (post.is_unanswered() or post.is_success()):
             possible_ids[post.node, get_content(post.body)].add(post.body["id"])
+    entries = (entry for block in history.blocks.values() for entry in block["entries"])
+    rejected_counts = Counter((each["depot"], get_content(each)) for each in entries if each["outcome"] == "rejected")
     for key, heights in history.entry_heights.items():
-        if key[0] not in history.hostile_starts_s:
+        if key[0] in history.hostile_starts_s:
+            continue
+        if is_paper_issue(scan := json.loads(key[1])):
+            del scan["occurred_on"]
+            mark_count = len(history.paper_marks.get((key[0], scan.get("household")), []))
+            scan_count = rejected_counts[key[0], get_content(scan)] if mark_count else 0
+            yield len(heights) <= scan_count, f"{key} is at heights {heights} for {scan_count} rejected marked scans"
+        else:
             yield len(heights) <= len(possible_ids[key]), f"{key} is at heights {heights} for ids {possible_ids[key]}"
     owners: dict[tuple[int, int], str] = {}
     for submission in history.submissions.values():
@@ -144,11 +153,13 @@ def list_open_kinds(history: History, post: Exchange) -> set[str]:
         fields = json.loads(other.content)
         items = {line.get("item") for line in (fields, *fields.get("lines", []))}
         tries = (each for each in other.exchanges if each.body is not None and each.sent_s < post.received_s)
+        is_rejected = any(each.reply["outcome"] == "rejected" for each in other.get_replies("committed"))
+        may_have_paper_issue = is_rejected and bool(history.paper_marks.get((other.depot, fields.get("household"))))
         return (
             (other.depot, other.id != body["id"]) == (post.node, True)
             and (body["item"] in items or fields["kind"] == "reverse")
             and any(each.is_success() or each.is_unanswered() for each in tries)
-            and not any(map(precedes_first_try, other.get_replies(*FINAL_STATUSES)))
+            and (may_have_paper_issue or not any(map(precedes_first_try, other.get_replies(*FINAL_STATUSES))))
         )
 
     return {json.loads(other.content)["kind"] for other in filter(is_open, history.submissions.values())}

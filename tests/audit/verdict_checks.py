@@ -33,6 +33,11 @@ def list_decision_causes(history: History, submission: Submission, exchange: Exc
         if decision.sent_s < exchange.received_s and (decision.is_success() or decision.is_unanswered()):
             code = "already_given" if decision.path.endswith("/given") else "withdrawn"
             causes[code] |= decision.is_success() and decision.received_s < exchange.sent_s
+    marks = history.paper_marks.get((submission.depot, json.loads(submission.content).get("household")), [])
+    result = next((each for each in submission.get_replies("committed")), exchange)
+    # A mark on a later scan of the card can cover this one while it waits.
+    if any(submission.exchanges[0].sent_s < each.received_s and each.sent_s < result.received_s for each in marks):
+        causes["already_given"] |= False
     return causes
 
 

@@ -153,6 +153,9 @@ impl Shared {
             let view = views.borrow().clone();
             self.resolve_decision_loss().await?;
             self.review_state()?;
+            if self.replica.lock().has_marked_scans() {
+                self.query_snapshot(|view, reader| self.submit_paper_issues(view, reader)).await??;
+            }
             let is_review_due = self.replica.lock().create_review_trigger(&view);
             // The wait must not keep an old state in memory.
             drop(view);
@@ -199,6 +202,11 @@ impl Shared {
 
     pub fn read_clock(&self) -> HostClock {
         self.wall_clock.read_clock(self.driver.read_uptime_us())
+    }
+
+    fn submit_paper_issues(&self, view: &View, reader: &Reader) -> Result<(), StorageError> {
+        let submit = |submissions: &mut Vec<_>| self.driver.submit_together(submissions);
+        self.replica.lock().submit_paper_issues(view, reader, self.read_clock(), submit)
     }
 
     fn review_state(&self) -> Result<(), StorageError> {

@@ -31,7 +31,8 @@ pub struct Submission {
     #[serde(skip)]
     pub context: SubmissionContext,
     /// What it decides about a scan. Only a submission with a `request_hash` has one. If it has no `id`, it only records
-    /// that decision, and its state is [`SubmissionState::Unknown`] because it is never sent.
+    /// that decision, and its state is [`SubmissionState::Unknown`] because it is never sent. Its `entry` is then the scan,
+    /// or the dated issue that books the goods if the ledger rejects the scan.
     #[serde(skip)]
     pub decision: Option<ScanDecision>,
     /// The entry. A withdrawal has its true target once it is committed.

@@ -104,6 +104,8 @@ pub struct Replica {
     pub(crate) date_jump: Option<DateJump>,
     /// Whether the last review has found a pending withdrawal.
     has_pending_withdrawal: bool,
+    /// The scans whose marks may have a paper issue, until they have a result. It is `None` until they are read from the store.
+    pub(crate) marked_scan_ids: Option<Vec<String>>,
     announcer: RuleAnnouncer,
     /// The monotonic time of the last report of the ready depots.
     readiness_us: Option<i64>,
@@ -126,6 +128,7 @@ impl Replica {
             is_downtime_overnight: None,
             date_jump: None,
             has_pending_withdrawal: false,
+            marked_scan_ids: None,
             announcer: RuleAnnouncer::default(),
             readiness_us: None,
             lag_monitor: LagMonitor::default(),

@@ -44,9 +44,14 @@ pub fn decide_handover<S: Store>(entry: &JudgedEntry, store: &S) -> Result<(Hand
 /// Returns the decision that `submissions` state about one scan. A later one with an entry overrides an earlier one.
 pub(crate) fn merge_decisions(submissions: &[Submission]) -> Option<Decision> {
     let withdrawal = submissions.iter().rfind(|it| it.is_withdrawal());
+    let is_failed_paper_issue = |it: &Submission| {
+        it.decision.as_ref().is_some_and(|decision| decision.replacement_id.is_some())
+            && !matches!(it.state, SubmissionState::Pending | SubmissionState::Committed(_, Outcome::Applied))
+    };
+    let standing_submissions = submissions.iter().filter(|it| !is_failed_paper_issue(it));
     let decision = match withdrawal {
         Some(withdrawal) => withdrawal.decision.as_ref(),
-        None => submissions.iter().filter_map(|it| it.decision.as_ref()).max_by_key(|it| it.kind),
+        None => standing_submissions.filter_map(|it| it.decision.as_ref()).max_by_key(|it| it.kind),
     }?;
     let withdrawal_id = withdrawal.and_then(|it| it.id.clone());
     Some(Decision { kind: decision.kind, withdrawal_id, replacement_id: decision.replacement_id.clone() })
@@ -69,6 +74,9 @@ impl JudgedEntry<'_> {
                 return (ServedOffline, "the offline counter has served this scan under another entry".into());
             }
             Some((DecisionKind::Given, Some(_))) => return given_verdict,
+            Some((DecisionKind::Given, None)) if decision.is_some_and(|it| it.replacement_id.is_some()) => {
+                return given_verdict;
+            }
             _ => {}
         }
         if let Some((code, reason)) = self.submission.and_then(|submission| self.find_failure(submission)) {

@@ -87,13 +87,14 @@ impl Replica {
         let mut ticket = 0;
         // The scan's own mark is the last, so a repeat completes an interrupted call.
         for scan in self.list_displacing_scans(&context, &scan)?.into_iter().chain([scan]) {
+            let paper_issue = self.prepare_paper_issue(&context, &scan).map_err(AdmissionError::Store)?;
             let new_submission = NewSubmission {
                 id: None,
                 request_hash: Some(Default::default()),
                 source: None,
                 context: SubmissionContext::default(),
                 decision: scan.id.map(|id| ScanDecision::new(&id, DecisionKind::Given)),
-                entry: scan.entry,
+                entry: paper_issue.unwrap_or(scan.entry),
                 submitted_by: submitted_by.into(),
                 submitted_unix_ms: clock.unix_ms,
                 is_unknown: true,
@@ -220,6 +221,7 @@ impl Replica {
         if decision.as_ref().is_some_and(|it| it.withdrawal_id.is_some()) {
             return Err(create_decided_refusal(target_id).into());
         }
+        check_no_paper_issue(decision.as_ref())?;
         check_scan_is_known(&scan)?;
         // Goods may have left under any other scan, so a clerk can only flag it.
         let is_waiting = is_waiting_scan(&scan) && decision.is_none();
@@ -297,6 +299,7 @@ impl Replica {
                 return Err(Refusal::Contradiction(message).into());
             }
         };
+        check_no_paper_issue(decision.as_ref())?;
         match decision {
             Some(Decision { replacement_id: Some(other_id), .. }) if other_id == id => return Ok(scan),
             None => {}
@@ -424,7 +427,7 @@ impl Replica {
     }
 
     /// Queues `entry` under `id`, and appends its submission to `submissions`.
-    fn collect_entry<S: Store>(
+    pub(super) fn collect_entry<S: Store>(
         &mut self,
         &Context { view, store, depot, ledger, clock, .. }: &Context<S>,
         (id, draft): (&str, &Draft),
@@ -472,6 +475,14 @@ fn check_scan_is_known(scan: &Submission) -> Result<(), Refusal> {
     let message = "the node cannot tell whether this scan is in the ledger; look up its household's entries, reverse one by \
                    its number if its goods never left, and book a handover that is missing";
     (scan.state != SubmissionState::Unknown).then_some(()).ok_or_else(|| Refusal::Contradiction(message.into()))
+}
+
+/// Refuses to withdraw or replace a scan whose `decision` names a paper issue, since that would stay booked.
+fn check_no_paper_issue(decision: Option<&Decision>) -> Result<(), Refusal> {
+    let Some(Decision { withdrawal_id: None, replacement_id: Some(id), .. }) = decision else { return Ok(()) };
+    Err(Refusal::Contradiction(format!(
+        "entry {id:?} books the goods of this rejected scan; reverse or replace that one"
+    )))
 }
 
 /// Returns the date on which the goods of an offline issue were given on paper.

@@ -10,6 +10,7 @@ mod decisions;
 mod duplicates;
 mod messages;
 mod offline;
+mod paper_issues;
 mod preconditions;
 mod retry;
 mod series;

@@ -285,15 +285,13 @@ fn earlier_scan_is_not_handed_over_if_it_takes_the_allowance_of_one_that_was_giv
 }
 
 #[test]
-#[should_panic(expected = "known bug: a rejected scan does not book its paper handover")]
 fn scan_that_was_given_on_paper_is_booked_although_its_household_has_moved() {
     let mut world = World::create_running(0);
     let (clock, (scan_id, _)) = (world.get_clock(), world.submit_request(0, create_issue(0, 10)).unwrap());
     world.depots[0].mark_as_given(&scan_id, clock).unwrap();
     assert!(world.apply_operation(json!({"update": {"register_households": {"card": 0, "home_depot": 1}}})));
     world.drain_queues();
-    let stock = world.get_ledger().get_stock(0, 0);
-    assert_eq!(stock, OPENING_STOCK - 10, "known bug: a rejected scan does not book its paper handover");
+    assert_eq!(world.get_ledger().get_stock(0, 0), OPENING_STOCK - 10);
 }
 
 #[test]

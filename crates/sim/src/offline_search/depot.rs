@@ -96,6 +96,12 @@ impl Depot {
         };
         let Ok(review) = self.replica.review_state(&self.view, &self.disk, &status, clock, submit);
         self.store_submissions(submissions);
+        let mut submissions = Vec::new();
+        let Ok(()) = self.replica.submit_paper_issues(&self.view, &self.disk, clock, |new_submissions| {
+            submissions.append(new_submissions);
+            Ok(())
+        });
+        self.store_submissions(submissions);
         self.store_offline_state();
         self.queue.set_hold(review.hold, clock.monotonic_us);
         self.reviewed_dates = review.reviewed_dates;

@@ -6,6 +6,7 @@
 mod admission;
 mod decisions;
 mod depot;
+mod paper_issues;
 mod recovery;
 mod times;
 mod truth;
