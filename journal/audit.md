@@ -219,3 +219,16 @@ Under `any_depot`, the report of exceptions listed exactly the model's four over
 
 The question: on 150 real processes under the audit's faults, is anything confirmed lost or applied twice, and are the promises of time kept?
 The developers' host runs the tests meanwhile and would delay frames, so this takes one idle machine with 32 cores.
+
+Both runs used d5a171a2, three honest coordinators and `home_depot`.
+
+| Seed | Entries | Late / under the deadline | p50, p99, maximum (s) | Late catch-ups | Refusals within the guaranteed rate | First commit after the kill of all (s) |
+|---|---|---|---|---|---|---|
+| 31 | 12,438 | 87 / 10,482 | 19.3, 43.2, 106 | 0 of 60 | 0 | 29.5 |
+| 32 | 12,464 | 1,491 / 10,517 | 26.5, 66.6, 116 | 17 of 60 | 46 | 32.4 |
+
+**The promises of time are missed about as much as under release 0.4.0.** In the second run, blocks took about 20 s while the attackers ran. The simulator has a p50 of 15 s on the same schedule, and 15 of 18 new seeds without a late entry.
+That gap was not traced. Neither run had an offline entry that was lost with its disk, so both fail the check of coverage.
+
+Nine reports of two safety checks were the auditor's own. Seven verdicts were `already_given` for a scan that a paper mark on a later scan of its card covers, as the API documents.
+Two withdrawals reached the node while its offline counter was closed, and so committed without a tag; the auditor did not match them to their requests.

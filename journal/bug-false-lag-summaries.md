@@ -21,3 +21,6 @@ No accepted entry was late. A depot refuses entries until it has caught up.
 **Not tried.** The second option together with clearing a node's strikes and relays when the leader first hears it again. That changes runs without liars too.
 
 **Test.** The expected failure `restarted_nodes_catch_up_in_half_of_their_absence_under_false_lag_summaries`.
+
+**Decision.** Rule D15 stays. Without it an accepted entry waited for 224 s with no liar, whereas this attack delays a catch-up and makes no accepted entry late.
+Another untried fix takes only the fact that the node runs from such a summary, and not its position. Liars could then keep dead nodes in every poll.

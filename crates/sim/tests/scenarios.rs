@@ -169,7 +169,7 @@ fn mixed_meets_the_deadline() {
 #[test]
 #[should_panic(expected = "known bug: late entries under attack")]
 fn withhold_meets_the_deadline() {
-    check_deadline("withhold", 17..=28, "late entries under attack");
+    check_deadline("withhold", [46, 53, 55].into_iter().chain(17..=28), "late entries under attack");
 }
 
 #[test]

@@ -29,9 +29,20 @@ fn no_number_of_lost_or_old_disks_forks_the_ledger() {
     check_seeds(Size::Disks, 0..60);
 }
 
+/// About one seed in 400 misses a deadline; see `journal/bug-late-side-valley-in-a-small-ring.md`.
+const LATE_RING_SEED: u64 = 46;
+
 #[test]
 fn small_rings_with_dead_links_and_waves_recover_in_time_even_if_they_fall_idle() {
-    check_seeds(Size::Rings, 0..100);
+    check_seeds(Size::Rings, (0..100).filter(|&seed| seed != LATE_RING_SEED));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a side valley of a small ring is late")]
+fn side_valley_of_a_small_ring_meets_the_deadline_under_burst_loss() {
+    let failures = Case::draw(Size::Rings, LATE_RING_SEED).play().1;
+    assert!(failures.iter().all(|failure| failure.contains("miss the deadline at depots {18}")), "{failures:#?}");
+    assert!(failures.is_empty(), "known bug: a side valley of a small ring is late");
 }
 
 /// These seeds missed a deadline while a single dead link got no relays; see `journal/bug-single-dead-link.md`.
