@@ -14,7 +14,7 @@ A new id of another form gets 422, unless the header `Slotledger-Depot` names th
 |---|---|
 | `submit --id` without the prefix | The node or the state directory knows the id, or the user adds `--first-try` |
 | `import`, and the library | The state directory, which binds each entry to a depot before its first try |
-| The console | One queue for each depot. Its `console-` ids need no header, so a tab that was loaded before an upgrade keeps working. |
+| The console | One queue for each depot. Its ids, `console-` and 32 hexadecimal digits, need no header, so a tab that was loaded before an upgrade keeps working. |
 | An officers' operation | None is needed, since it has a nonce |
 
 Requiring only the prefix was rejected. A program that replays its ids would have had to rename them, and each renamed id is a new entry. So would every id that `import` has read from a file.

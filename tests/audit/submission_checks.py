@@ -33,15 +33,22 @@ def check_single_application(history: History) -> Observations:
     for post in history.posts:
         if post.body is not None and is_valid_post(post) and (post.is_unanswered() or post.is_success()):
             possible_ids[post.node, get_content(post.body)].add(post.body["id"])
+    for (depot, scan_id), decisions in history.decisions.items():
+        # A withdrawal that finds the offline counter closed has no tag, and a block names its scan by number.
+        scan = history.submissions.get((depot, scan_id))
+        for commit in scan.get_replies("committed")[-1:] if scan else []:
+            content = get_content({"kind": "reverse", "target_sequence": commit.reply["sequence"]})
+            sent = (each.body for each in decisions if each.is_success() or each.is_unanswered())
+            possible_ids[depot, content].update(body["id"] for body in sent if body and "target_id" in body)
     entries = (entry for block in history.blocks.values() for entry in block["entries"])
     rejected_counts = Counter((each["depot"], get_content(each)) for each in entries if each["outcome"] == "rejected")
     for key, heights in history.entry_heights.items():
         if key[0] in history.hostile_starts_s:
             continue
-        if is_paper_issue(scan := json.loads(key[1])):
-            del scan["occurred_on"]
-            mark_count = len(history.paper_marks.get((key[0], scan.get("household")), []))
-            scan_count = rejected_counts[key[0], get_content(scan)] if mark_count else 0
+        if is_paper_issue(fields := json.loads(key[1])):
+            del fields["occurred_on"]
+            mark_count = len(history.paper_marks.get((key[0], fields.get("household")), []))
+            scan_count = rejected_counts[key[0], get_content(fields)] if mark_count else 0
             yield len(heights) <= scan_count, f"{key} is at heights {heights} for {scan_count} rejected marked scans"
         else:
             yield len(heights) <= len(possible_ids[key]), f"{key} is at heights {heights} for ids {possible_ids[key]}"

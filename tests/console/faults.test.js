@@ -209,7 +209,7 @@ it("delivers the queue and issues the basket that release 0.1.0 saved", async (t
     const transaction = opening.result.transaction("entries", "readwrite");
     const request = { kind: "issue", household: 45, item: "rice", quantity: "1 bag" };
     transaction.objectStore("entries").add({
-      id: "console-45",
+      id: "console-00000000000000000000000000000045",
       author: "amina",
       createdUnixMs: Date.now(),
       request,

@@ -37,6 +37,8 @@ const MAX_ID_LENGTH: usize = 256;
 const MAX_SOURCE_LENGTH: usize = 1024;
 /// Starts the ids that the console generates. It keeps one queue for each depot, so they reach no other.
 const CONSOLE_ID_PREFIX: &str = "console-";
+/// The hexadecimal digits that follow it in every release.
+const CONSOLE_ID_DIGIT_COUNT: usize = 32;
 const MAX_WAIT: Duration = Duration::from_secs(300);
 
 /// The fields that a submission has beside those of its entry.
@@ -191,7 +193,10 @@ fn check_depot(
         let refusal = Refusal::OtherDepot { id: id.clone(), bound_depot, depot };
         return Err(convert_error(shared, view, reader, refusal.into()));
     }
-    let is_bound = stated_depot.or(get_bound_depot(id)).is_some() || id.starts_with(CONSOLE_ID_PREFIX);
+    let is_console_id = id.strip_prefix(CONSOLE_ID_PREFIX).is_some_and(|digits| {
+        digits.len() == CONSOLE_ID_DIGIT_COUNT && digits.bytes().all(|digit| digit.is_ascii_hexdigit())
+    });
+    let is_bound = stated_depot.or(get_bound_depot(id)).is_some() || is_console_id;
     // An officers' operation has a nonce, so it applies once wherever it is submitted.
     if is_bound || draft.request.kind == EntryKind::Admin || reader.find_submission(id)?.is_some() {
         return Ok(());

@@ -298,10 +298,11 @@ fn retry_at_another_depot_applies_once() {
     assert_eq!(first_reply["outcome"], "applied");
     post_retry(1, "a", Some("0")).assert_problem(409, "bound to depot 0");
     post_retry(1, "a", None).assert_problem(422, "start its id with @1-");
+    post_retry(1, "console-7", None).assert_problem(422, "start its id with @1-");
     post_retry(1, "a", Some("north")).assert_problem(400, "expected a depot's index");
     // A stored id needs no depot, and neither does one that only this depot can receive.
     assert_eq!(post_retry(0, "a", None).json["height"], first_reply["height"]);
-    for id in ["@1-a", "console-0123456789abcdef"] {
+    for id in ["@1-a", "console-0123456789abcdef0123456789abcdef"] {
         assert_eq!(post_retry(1, id, None).json["outcome"], "applied", "{id}");
     }
     cluster.nodes[1].send_get("/v1/entries/a").assert_problem(404, "no entry");
