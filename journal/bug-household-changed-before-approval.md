@@ -14,3 +14,6 @@ Suspending the persons' new card too was rejected, since officers have not read 
 **What remains.** The line of an imported register does not say whether its card was new, so it still resizes the holder. That needs another format of the operation, and was not attempted.
 The expected failure is `new_line_of_a_register_does_not_resize_a_household_that_has_got_its_card_since`.
 A scheduled suspension has no condition, so persons who leave before its date keep their ration.
+
+A model acting as tester found that `set-household CARD 0 --home-depot DEPOT` built an update without that condition, so it still applied after a split. The command now refuses that combination and names `--then`.
+`update_changes_only_what_it_names` is the test.

@@ -30,3 +30,14 @@ The audit accepts a paper issue only for a rejected scan of a marked card, and i
 - The scan was marked on a later day or after its rejection, or was moved to a replacement node.
 - A count, a change of the household or another handover at this depot leaves a question that only a person can answer.
 - The node restarts in the few seconds between the rejection and its next review.
+
+## Bugs of that fix
+
+A model acting as tester showed these on real processes.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A card is scanned twice, and the second scan is marked. Its tally row with `replaces_id` booked the goods again, and its withdrawal left them booked. | The first scan books the goods, and nothing linked the second to it | The second scan's decision names the first, as it would a paper issue. A correction of the second is refused with that id. | `correction_of_a_marked_scan_must_name_the_earlier_scan_that_books_its_goods` |
+| A backup from between a mark and its withdrawal submitted the paper issue | The backup lacks the withdrawal | No paper issue follows a scan from before a known loss of decisions. Looking for the rejected withdrawal among the later entries was tried first, and did not stop it. | `scan_whose_withdrawal_may_be_lost_with_a_disk_gets_no_paper_issue` |
+
+**Open.** If a person marks both scans, each counts as a handover, and a row with `replaces_id` for the second books beside the first.

@@ -34,6 +34,9 @@ fn update_changes_only_what_it_names() {
     let household = cluster.apply_and_read("size", "set-household SV-1 6", "/v1/households/SV-1");
     assert_eq!(json!([household["size"], household["home_depot"]]), json!([6, 2]));
 
+    let output = cluster.run_command_line(0, "admin propose set-household SV-1 0 --home-depot 1 --output both.json");
+    expect_failure(output, "a suspension takes no --home-depot");
+
     cluster.write_file("rice.json", r#"{"code": "rice", "name": "Rice", "packs": {"sack": 50}}"#);
     cluster.apply_operation("item", "set-item rice.json");
     cluster.apply_operation("suspend", "set-recipient clinic-1 clinic --suspended");

@@ -45,7 +45,9 @@ pub fn decide_handover<S: Store>(entry: &JudgedEntry, store: &S) -> Result<(Hand
 pub(crate) fn merge_decisions(submissions: &[Submission]) -> Option<Decision> {
     let withdrawal = submissions.iter().rfind(|it| it.is_withdrawal());
     let is_failed_paper_issue = |it: &Submission| {
-        it.decision.as_ref().is_some_and(|decision| decision.replacement_id.is_some())
+        // A mark has no id, and is no entry that could fail.
+        it.id.is_some()
+            && it.decision.as_ref().is_some_and(|decision| decision.replacement_id.is_some())
             && !matches!(it.state, SubmissionState::Pending | SubmissionState::Committed(_, Outcome::Applied))
     };
     let standing_submissions = submissions.iter().filter(|it| !is_failed_paper_issue(it));

@@ -84,16 +84,23 @@ impl Replica {
             Some(_) => return Err(create_decided_refusal(scan_id).into()),
             None => check_scan_is_known(&scan)?,
         }
-        let mut ticket = 0;
+        let (mut ticket, displacing_scans) = (0, self.list_displacing_scans(&context, &scan)?);
+        // That scan books the goods, so every correction must name it.
+        let displacing_id = displacing_scans.last().and_then(|scan| scan.id.clone());
         // The scan's own mark is the last, so a repeat completes an interrupted call.
-        for scan in self.list_displacing_scans(&context, &scan)?.into_iter().chain([scan]) {
-            let paper_issue = self.prepare_paper_issue(&context, &scan).map_err(AdmissionError::Store)?;
+        for (scan, replacement_id) in displacing_scans.into_iter().map(|it| (it, None)).chain([(scan, displacing_id)]) {
+            let paper_issue = match replacement_id {
+                None => self.prepare_paper_issue(&context, &scan).map_err(AdmissionError::Store)?,
+                Some(_) => None,
+            };
             let new_submission = NewSubmission {
                 id: None,
                 request_hash: Some(Default::default()),
                 source: None,
                 context: SubmissionContext::default(),
-                decision: scan.id.map(|id| ScanDecision::new(&id, DecisionKind::Given)),
+                decision: scan
+                    .id
+                    .map(|id| ScanDecision { replacement_id, ..ScanDecision::new(&id, DecisionKind::Given) }),
                 entry: paper_issue.unwrap_or(scan.entry),
                 submitted_by: submitted_by.into(),
                 submitted_unix_ms: clock.unix_ms,
@@ -477,12 +484,10 @@ fn check_scan_is_known(scan: &Submission) -> Result<(), Refusal> {
     (scan.state != SubmissionState::Unknown).then_some(()).ok_or_else(|| Refusal::Contradiction(message.into()))
 }
 
-/// Refuses to withdraw or replace a scan whose `decision` names a paper issue, since that would stay booked.
+/// Refuses to withdraw or replace a scan whose `decision` names a paper issue or an earlier scan, since that would stay booked.
 fn check_no_paper_issue(decision: Option<&Decision>) -> Result<(), Refusal> {
     let Some(Decision { withdrawal_id: None, replacement_id: Some(id), .. }) = decision else { return Ok(()) };
-    Err(Refusal::Contradiction(format!(
-        "entry {id:?} books the goods of this rejected scan; reverse or replace that one"
-    )))
+    Err(Refusal::Contradiction(format!("entry {id:?} books the goods of this scan; reverse or replace that one")))
 }
 
 /// Returns the date on which the goods of an offline issue were given on paper.

@@ -84,7 +84,7 @@ impl Replica {
         scan: &Submission,
     ) -> Result<Option<EncodedEntry>, S::Error> {
         let Context { view, store, ledger, clock, .. } = *context;
-        let get_date = |unix_ms| ledger.catalog().utc_offset.get_date(unix_ms);
+        let get_date = |unix_ms| ledger.get_local_date(unix_ms);
         let mut times = scan.context.created_unix_ms.into_iter().chain([scan.submitted_unix_ms]);
         let is_of_today = times.all(|unix_ms| get_date(unix_ms) == get_date(clock.unix_ms));
         let is_waiting = scan.entry.is_scan() && scan.state == SubmissionState::Pending;
@@ -134,7 +134,9 @@ impl Replica {
         let may_be_booked = store.find_unmatched_entry(&mark.entry.to_content())?.is_some()
             || store.find_gap_end_date(ledger)? >= Some(date)
             || self.queue.find_submission(view, store, &create_paper_issue_id(scan_id))?.is_some();
-        if has_collected_here || may_be_booked {
+        // Such a backup may also lack the scan's withdrawal.
+        let may_lack_decision = self.decision_loss_height.is_none_or(|height| position.height < height);
+        if has_collected_here || may_be_booked || may_lack_decision {
             return Ok(None);
         }
         let find_household =

@@ -74,6 +74,32 @@ fn scan_that_was_given_on_paper_is_booked_once_although_its_card_was_suspended_s
 }
 
 #[test]
+fn correction_of_a_marked_scan_must_name_the_earlier_scan_that_books_its_goods() {
+    for (is_suspended, is_withdrawn) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut world = World::create_with_late_issues();
+        let (first_id, _) = world.submit_request(0, create_scan()).unwrap();
+        let marked_id = world.submit_marked_scan();
+        let create_correction = |world: &World, id: &str| match is_withdrawn {
+            true => json!({"kind": "reverse", "target_id": id}),
+            false => {
+                let mut row = world.create_row();
+                row["replaces_id"] = json!(id);
+                row
+            }
+        };
+        let refusal = world.submit_request(0, create_correction(&world, &marked_id)).unwrap_err();
+        assert!(refusal.to_string().contains(&first_id), "{refusal}");
+        world.submit_request(0, create_correction(&world, &first_id)).unwrap();
+        if is_suspended {
+            world.suspend_card();
+        }
+        let expected_quantity = if is_withdrawn { 0 } else { SHARE };
+        assert_eq!(world.get_final_issued_quantity(), expected_quantity, "{is_suspended}, {is_withdrawn}");
+        assert_eq!(world.get_verdict(&marked_id).unwrap().code, HandoverCode::AlreadyGiven);
+    }
+}
+
+#[test]
 fn scan_that_was_given_on_paper_is_booked_although_its_household_has_collected_elsewhere() {
     let mut world = World::create_with_late_issues();
     world.submit_marked_scan();
@@ -129,6 +155,15 @@ fn restored_backup_does_not_repeat_a_paper_issue() {
     assert_eq!(world.get_final_issued_quantity(), SHARE);
     world.depots[0] = Depot::boot(0, backup, Some(world.depots[0].get_record()), world.create_id());
     assert_eq!(world.get_final_issued_quantity(), SHARE);
+}
+
+#[test]
+fn scan_whose_withdrawal_may_be_lost_with_a_disk_gets_no_paper_issue() {
+    let mut world = World::create_with_late_issues();
+    world.submit_marked_scan();
+    world.suspend_card();
+    world.depots[0].replica.decision_loss_height = Some(world.get_ledger().height() + 100);
+    assert_eq!(world.get_final_issued_quantity(), 0);
 }
 
 #[test]

@@ -62,6 +62,10 @@ pub fn build_operation(
         {
             select_supported(Operation::SuspendCard { card, change_count: view.change_count })
         }
+        // Such an update has no condition, so it would miss the persons who have left the household since the proposal.
+        Change::SetHousehold { card, size: Some(0), home_depot: Some(_) } => {
+            bail!("a suspension takes no --home-depot; append --then \"set-household {card} --home-depot DEPOT\"")
+        }
         Change::SetItem { file } => read_item_change(&file, &catalog)?,
         Change::SetRation { item, limit: None, period_days: None, period_months: None, per: None } => {
             Operation::SetRation { item: find_item(&item)?.code.clone(), household_limit: None, period_days: None }
