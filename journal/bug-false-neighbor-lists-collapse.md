@@ -8,3 +8,8 @@
 the running poll, and 33 terms pass in ten minutes. No fix was attempted.
 
 **Test.** The same test, on the same seed, is now expected to fail. No other test requires completion under this strategy at 150 nodes.
+
+## No longer reproduced
+
+After the fixes of the clock, of unheard laggards and of the room for rows, every entry commits on the seeds 1 to 16, so the test is no expected failure any more.
+It was not traced which of those fixes did that, and the test does not bound the waits.

@@ -285,14 +285,12 @@ fn every_entry_commits_beside_two_side_valleys() {
     assert_eq!(list_failures("ridge", |scenario| scenario.medium.side_valley_count = 2, SEED).first(), None);
 }
 
-/// About a third of the seeds miss the deadline; see `journal/bug-false-neighbor-lists-collapse.md`.
+/// This attack has failed only some seeds; see `journal/bug-false-neighbor-lists-collapse.md`.
 #[test]
-#[should_panic(expected = "known bug: false neighbor lists on a ridge start a backlog")]
 fn every_entry_commits_under_false_neighbor_lists_on_a_ridge() {
     for seed in 1..=16 {
         let failures = list_failures("ridge", |scenario| set_strategy(scenario, Strategy::FalseNeighbors), seed);
-        assert_only_backlog(&failures, seed);
-        assert_eq!(failures.first(), None, "known bug: false neighbor lists on a ridge start a backlog: seed {seed}");
+        assert_eq!(failures.first(), None, "seed {seed}");
     }
 }
 

@@ -25,6 +25,17 @@ pub fn get_today() -> Date {
     Date::from_unix_seconds(get_unix_time().as_secs() as i64)
 }
 
+/// Like [`get_today`], for a test that must not cross midnight. It waits for the next date if that is near.
+pub fn wait_for_lasting_date() -> Date {
+    const DAY_S: u64 = 86_400;
+    const MAX_TEST_DURATION_S: u64 = 300;
+    let remaining_s = DAY_S - get_unix_time().as_secs() % DAY_S;
+    if remaining_s < MAX_TEST_DURATION_S {
+        std::thread::sleep(std::time::Duration::from_secs(remaining_s + 1));
+    }
+    get_today()
+}
+
 pub fn start_medium() -> MediumServer {
     let config = MediumConfig {
         listen_address: ([127, 0, 0, 1], 0).into(),

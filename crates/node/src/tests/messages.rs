@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::cluster::{Cluster, get_today};
+use super::cluster::{Cluster, get_today, wait_for_lasting_date};
 use super::concurrency::post_entry;
 use super::fixture::{RunningNode, create_issue};
 
@@ -12,7 +12,7 @@ fn create_message(text: &str) -> Value {
 
 #[test]
 fn message_beyond_the_daily_quota_is_refused_before_the_air() {
-    let cluster = Cluster::start(get_today());
+    let cluster = Cluster::start(wait_for_lasting_date());
     let node = &cluster.nodes[0];
     let commit_message = |index: u32| post_entry(node, &index.to_string(), create_message(&format!("<{index}>")), 180);
     let heights = Vec::from_iter((0..20).map(|index| commit_message(index).json["height"].take()));
