@@ -15,5 +15,5 @@ Suspending the persons' new card too was rejected, since officers have not read 
 The expected failure is `new_line_of_a_register_does_not_resize_a_household_that_has_got_its_card_since`.
 A scheduled suspension has no condition, so persons who leave before its date keep their ration.
 
-A model acting as tester found that `set-household CARD 0 --home-depot DEPOT` built an update without that condition, so it still applied after a split. The command now refuses that combination and names `--then`.
+A model acting as tester found that `set-household CARD 0 --home-depot DEPOT` built an update without that condition, so it still applied after a split. The command now refuses that combination for a registered card, and names `--then`.
 `update_changes_only_what_it_names` is the test.

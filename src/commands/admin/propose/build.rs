@@ -63,7 +63,9 @@ pub fn build_operation(
             select_supported(Operation::SuspendCard { card, change_count: view.change_count })
         }
         // Such an update has no condition, so it would miss the persons who have left the household since the proposal.
-        Change::SetHousehold { card, size: Some(0), home_depot: Some(_) } => {
+        Change::SetHousehold { card, size: Some(0), home_depot: Some(_) }
+            if fetch_registered_household(client, card)?.is_some() =>
+        {
             bail!("a suspension takes no --home-depot; append --then \"set-household {card} --home-depot DEPOT\"")
         }
         Change::SetItem { file } => read_item_change(&file, &catalog)?,
